@@ -58,7 +58,7 @@ since an account has one transfer under way at a time and the owner needs a turn
 |---|---|
 | In the API, before the party sees the request | The API cannot weigh a deal on the state on which it will be signed, nor tell a repeat from a new try. Trading tokens' limits began there, and had to move. |
 | On the ledger, with two signatures | Every update would need both people. |
-| **In the party, at the moment that it would take the request** | Chosen. The approval is used up in the batch that takes the request, so no crash or takeover separates them. |
+| **In the party, at the moment that it would take the request** | Chosen. The approval is used up in the batch that saves the request, so no crash or takeover separates them. |
 
 **The amount is for a day, and for all tokens together.** A limit for each request stops nothing, since a program can send thousands of smaller ones.
 

@@ -81,7 +81,7 @@ class Client:
         first_age_ms = attempt.age_ms
         started = time.monotonic()
         give_up = started + patience_s
-        repeat, refusals = False, 0
+        repeat, refusals, may_be_taken = False, 0, False
         while True:
             calls = self.calls
             now = time.monotonic()
@@ -91,11 +91,14 @@ class Client:
             result = _attempt(calls, attempt, repeat)
             pause_s = _pause_after(result, refusals)
             repeat, refusals = True, (refusals + 1 if result.retry_after_ms else 0)
+            may_be_taken = may_be_taken or refusals == 0
             if (
                 result.outcome != Result.PENDING
                 or result.code == ErrorCode.UNAUTHENTICATED
                 or time.monotonic() + pause_s > give_up
             ):
+                if may_be_taken:  # That field lets a caller drop the request.
+                    result.retry_after_ms = 0
                 return result
             time.sleep(pause_s)
 

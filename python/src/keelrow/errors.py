@@ -4,11 +4,7 @@ import grpc
 
 from keelrow.v1.common_pb2 import ErrorCode
 
-_UNREADABLE = (
-    grpc.StatusCode.INVALID_ARGUMENT,
-    grpc.StatusCode.RESOURCE_EXHAUSTED,
-    grpc.StatusCode.UNIMPLEMENTED,
-)
+_UNREADABLE = (grpc.StatusCode.INVALID_ARGUMENT, grpc.StatusCode.RESOURCE_EXHAUSTED)
 
 
 class CallFailed(Exception):
@@ -20,7 +16,8 @@ class CallFailed(Exception):
         if name in ErrorCode.keys():  # noqa: SIM118, since it is no dictionary
             self.code, self.detail = ErrorCode.Value(name), rest
         else:
-            unreadable = failure.code() in _UNREADABLE
+            # gRPC also calls a proxy's own 404 UNIMPLEMENTED, so the status alone says nothing.
+            unreadable = failure.code() in _UNREADABLE or self.detail.startswith("Method not found")
             self.code = ErrorCode.INVALID if unreadable else ErrorCode.UNREACHABLE
         super().__init__(f"{ErrorCode.Name(self.code)}: {self.detail}")
 

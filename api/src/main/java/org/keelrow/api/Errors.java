@@ -42,7 +42,10 @@ public final class Errors {
       }
     }
     return switch (status.getCode()) {
-      case INVALID_ARGUMENT, RESOURCE_EXHAUSTED, UNIMPLEMENTED -> ErrorCode.INVALID;
+      case INVALID_ARGUMENT, RESOURCE_EXHAUSTED -> ErrorCode.INVALID;
+      // gRPC gives a proxy's own 404 this status too, though the node may have taken the call.
+      case UNIMPLEMENTED ->
+          message.startsWith("Method not found") ? ErrorCode.INVALID : ErrorCode.UNREACHABLE;
       default -> ErrorCode.UNREACHABLE;
     };
   }

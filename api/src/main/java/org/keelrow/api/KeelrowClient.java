@@ -118,6 +118,7 @@ public final class KeelrowClient {
     long started = System.nanoTime();
     long giveUp = started + patience.toNanos();
     int refusals = 0;
+    boolean mayBeTaken = false;
     for (boolean repeat = false; ; repeat = true) {
       if (first.hasAgeMs()) {
         attempt.setAgeMs(
@@ -128,10 +129,12 @@ public final class KeelrowClient {
           attempt(attempt.setWaitMs(Math.clamp(leftMs, 1, LONGEST_WAIT_MS)).build(), repeat);
       Duration pause = Errors.pauseAfter(result, refusals);
       refusals = result.getRetryAfterMs() > 0 ? refusals + 1 : 0;
+      mayBeTaken |= refusals == 0;
       if (result.getOutcome() != Result.Outcome.PENDING
           || result.getCode() == ErrorCode.UNAUTHENTICATED
           || giveUp - System.nanoTime() < pause.toNanos()) {
-        return result;
+        // That field lets a caller drop the request, so it must speak for every try.
+        return mayBeTaken ? result.toBuilder().clearRetryAfterMs().build() : result;
       }
       Uninterruptibles.sleepUninterruptibly(pause);
     }

@@ -66,6 +66,12 @@ final class Callers {
     return byTicket.get(ticket) instanceof Revocable caller && caller.isRevoked().getAsBoolean();
   }
 
+  void onTaken(long ticket) {
+    if (byTicket.get(ticket) instanceof Revocable caller) {
+      caller.onTaken().run();
+    }
+  }
+
   void answer(int account, Effects.Answered answered) {
     byAccount.addTo(account, -1);
     admitted.decrementAndGet();

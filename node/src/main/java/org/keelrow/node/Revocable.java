@@ -9,8 +9,9 @@ import org.keelrow.protocol.command.Reply;
  * admission is then refused, and never reaches its party.
  *
  * @param isRevoked must not block, and any thread may ask it
+ * @param onTaken runs as the command reaches its party, and must not block either
  */
-public record Revocable(BooleanSupplier isRevoked, Consumer<Reply> callback)
+public record Revocable(BooleanSupplier isRevoked, Runnable onTaken, Consumer<Reply> callback)
     implements Consumer<Reply> {
   @Override
   public void accept(Reply reply) {

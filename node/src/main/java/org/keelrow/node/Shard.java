@@ -307,6 +307,11 @@ final class Shard {
     }
 
     @Override
+    public void onTaken(long ticket) {
+      callers.onTaken(ticket);
+    }
+
+    @Override
     public void wake() {
       seat.ready();
       outlets.saver.expectWrites();

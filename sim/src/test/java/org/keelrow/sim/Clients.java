@@ -163,7 +163,7 @@ final class Clients {
       request.outcome = reply;
       request.endedAt = world.clock.now();
       checkBothEndsHold(request);
-      if (request.command instanceof Command.WithdrawAsk(Hash contract, long ask, _)) {
+      if (request.command instanceof Command.WithdrawAsk(Hash contract, long ask, _, _)) {
         request.heldWhenAsked = world.defences.heldWhenAsked(request.account, contract, ask);
       }
     }

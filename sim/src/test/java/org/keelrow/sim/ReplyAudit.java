@@ -48,7 +48,7 @@ final class ReplyAudit {
         case Command.Update update -> checkStep(request, update.contract());
         case Command.Settle settle -> checkStep(request, settle.contract());
         case Command.Reroute reroute -> checkStep(request, reroute.contract());
-        case Command.WithdrawAsk(Hash contract, long ask, _) when request.isDone() ->
+        case Command.WithdrawAsk(Hash contract, long ask, _, _) when request.isDone() ->
             checkWithdrawal(request, contract, ask);
         default -> {}
       }

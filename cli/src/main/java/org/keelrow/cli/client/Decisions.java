@@ -12,6 +12,7 @@ import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.WithdrawAsk;
 import org.keelrow.cli.text.Dollars;
 import org.keelrow.cli.text.Failure;
+import org.keelrow.cli.text.Failure.Exit;
 import org.keelrow.cli.text.Screen;
 
 /** Shows, approves, rejects and withdraws asks. An approval is always of one that was shown. */
@@ -105,14 +106,44 @@ final class Decisions {
   }
 
   static void withdraw(Order order, String name, Optional<Long> id) {
-    Contract contract = Lookup.contract(order, name);
+    Contract contract;
+    try {
+      contract = Lookup.contract(order, name);
+    } catch (Failure unknown) {
+      withdrawWaiting(order, name, unknown);
+      return;
+    }
     Predicate<ContractAsk> open =
         ask -> ask.getBy() == contract.getEnd() || ask.getStage() == ContractAsk.Stage.GRANTED;
     String none = "You have no open ask or approval on that contract.";
-    long ask = chosen(order, "withdraw", contract, id, () -> only(contract, open, none));
+    long ask;
+    try {
+      ask = chosen(order, "withdraw", contract, id, () -> only(contract, open, none));
+    } catch (Failure unclear) {
+      if (contract.getAsksList().stream().anyMatch(open)) {
+        throw unclear;
+      }
+      withdrawWaiting(
+          order, name.equals(contract.getReference()) ? name : contract.getId(), unclear);
+      return;
+    }
     var withdraw = WithdrawAsk.newBuilder().setContract(contract.getId()).setAsk(ask);
     order.send(
         Request.newBuilder().setWithdrawAsk(withdraw), _ -> said("Withdrawn", contract, ask));
+  }
+
+  /** An ask that still waits for its turn at the node is in no contract yet. */
+  private static void withdrawWaiting(Order order, String name, Failure notShown) {
+    if (notShown.exit() != Exit.REFUSED) {
+      throw notShown;
+    }
+    try {
+      order.send(
+          Request.newBuilder().setWithdrawAsk(WithdrawAsk.newBuilder().setContract(name)),
+          _ -> "Withdrawn, before the node had sent it.");
+    } catch (Failure failure) {
+      throw failure.exit() == Exit.PENDING ? failure : notShown;
+    }
   }
 
   /** Shows the one ask that waits, and gives its id only if a person then says yes. */

@@ -25,7 +25,7 @@ final class Admission {
   private static final Reply REFUSED =
       Reply.Failed.untaken("this node, the other end or a hub has more than it can do", RETRY_MS);
 
-  private static final Reply REVOKED =
+  static final Reply REVOKED =
       new Reply.Failed(
           Refusal.NOT_READY, "the token ended, or its limits were lowered, while this try waited");
 

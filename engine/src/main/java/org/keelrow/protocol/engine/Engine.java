@@ -55,6 +55,8 @@ public final class Engine {
   /** Some hundreds of updates. If less waits for a slow save, more would not make it slower. */
   private static final long LEAST_SWAMPING_BYTES = 256 << 10;
 
+  private static final long YOUNG_MARK_MS = 1000;
+
   private final Params params;
   private final Credits credits;
   private final Ports ports;
@@ -201,26 +203,53 @@ public final class Engine {
 
   /**
    * The same from a client. New work waits for {@link Admission}. What defends, finishes or manages
-   * goes straight to the party.
+   * goes straight to the party, and so does a repeat that would start nothing.
    */
   public void onRequest(int account, long ticket, String requestId, Command command) {
     Hosted hosted = parties.get(account);
     switch (command.asGiven()) {
+      case Command.Open _, Command.Update _, Command.Settle _, Command.Reroute _
+          when isRepeat(hosted, requestId, command) ->
+          take(account, ticket, requestId, command);
       case Command.Open open ->
           admission.add(hosted.client, Flow.Kind.OPEN, open.peer(), ticket, requestId, command);
       case Command.Update _, Command.Settle _, Command.Reroute _ ->
           admit(hosted, Flow.Kind.CHANGE, ticket, requestId, command);
       case Command.FirstTry _, Command.Refuse _ ->
           admission.add(hosted.client, Flow.Kind.LOCAL, account, ticket, requestId, command);
-      default -> onCommand(account, ticket, requestId, command);
+      default -> take(account, ticket, requestId, command);
     }
     queue.offerInput(hosted);
+  }
+
+  /** Marks are most of all requests, so a young one is not looked up. */
+  private static boolean isRepeat(Hosted hosted, String requestId, Command command) {
+    return !(command.asGiven() instanceof Command.Update update
+            && update.mayBeAMark()
+            && update.ageMs() < YOUNG_MARK_MS)
+        && hosted.party.knows(requestId, command);
+  }
+
+  private void take(int account, long ticket, String requestId, Command command) {
+    if (ports.isRevoked(ticket)) {
+      ports.reply(account, new Effects.Answered(ticket, Admission.REVOKED));
+    } else {
+      ports.onTaken(ticket);
+      onCommand(account, ticket, requestId, command);
+    }
   }
 
   /** The same for an update that gives way to other commands, which may overtake it. */
   public void onBulkUpdate(int account, long ticket, String requestId, Command update) {
     Hosted hosted = parties.get(account);
-    hosted.bulk.add(() -> admit(hosted, Flow.Kind.BULK, ticket, requestId, update));
+    hosted.bulk.add(
+        () -> {
+          if (isRepeat(hosted, requestId, update)) {
+            take(account, ticket, requestId, update);
+          } else {
+            admit(hosted, Flow.Kind.BULK, ticket, requestId, update);
+          }
+        });
     queueIfWork(hosted);
   }
 
@@ -401,6 +430,7 @@ public final class Engine {
     @Override
     public void begin(int account, long ticket, String requestId, Command command) {
       room.onBegun();
+      ports.onTaken(ticket);
       onCommand(account, ticket, requestId, command);
     }
 

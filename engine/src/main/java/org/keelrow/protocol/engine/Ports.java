@@ -37,6 +37,9 @@ public interface Ports {
     return false;
   }
 
+  /** The request with this ticket goes to its party now. */
+  default void onTaken(long ticket) {}
+
   /** Asks for a turn soon. Unlike the other calls, it may come from another engine's thread. */
   void wake();
 

@@ -6,11 +6,11 @@ import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.party.core.Margins;
 
 /**
- * A command's wait for {@link Admission}, between two heights. Its party counts from when it takes
- * the command, so the wait is added to a mark's age and taken from an ask's lifetime.
+ * A command's wait for admission, between two heights. Its party counts from when it takes the
+ * command, so the wait is added to a mark's age and taken from an ask's lifetime.
  */
-record Waited(Params params, long from, long to) {
-  Command applyTo(Command command) {
+public record Waited(Params params, long from, long to) {
+  public Command applyTo(Command command) {
     if (to <= from) {
       return command;
     }

@@ -34,6 +34,7 @@ import org.keelrow.node.api.access.TokenRecords;
 import org.keelrow.node.api.access.Tokens;
 import org.keelrow.node.api.blotter.Blotters;
 import org.keelrow.node.api.commands.Commands;
+import org.keelrow.node.api.commands.Countersigning;
 import org.keelrow.node.api.common.Names;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,6 +61,7 @@ public final class ApiServer implements AutoCloseable {
   private final Server server;
   private final EventLoopGroup loops;
   private final Blotters blotters;
+  private final Countersigning countersigning;
   private final Audit audit;
   private final TokenRecords tokenRecords;
   private final @Nullable ApiCertificate certificate;
@@ -68,9 +70,11 @@ public final class ApiServer implements AutoCloseable {
       Server server,
       EventLoopGroup loops,
       Blotters blotters,
+      Countersigning countersigning,
       Audit audit,
       TokenRecords tokenRecords,
       @Nullable ApiCertificate certificate) {
+    this.countersigning = countersigning;
     this.audit = audit;
     this.tokenRecords = tokenRecords;
     this.certificate = certificate;
@@ -140,12 +144,15 @@ public final class ApiServer implements AutoCloseable {
     blotters.resume();
     audit.start();
     tokenRecords.start();
+    commands.countersigning().start();
     host.problems().watch(tokens::expiring);
     host.problems().watch(tokens::unsavedRevocation);
     if (certificate != null) {
       certificate.keepFresh(limits.certificateGap(), host.problems());
     }
-    ApiServer started = new ApiServer(server, loops, blotters, audit, tokenRecords, certificate);
+    ApiServer started =
+        new ApiServer(
+            server, loops, blotters, commands.countersigning(), audit, tokenRecords, certificate);
     LOG.info("The API is on {}:{}", settings.api().host(), started.port());
     announce(settings, started.port());
     return started;
@@ -170,6 +177,7 @@ public final class ApiServer implements AutoCloseable {
   @Override
   public void close() {
     blotters.close();
+    countersigning.close();
     audit.close();
     tokenRecords.close();
     if (certificate != null) {

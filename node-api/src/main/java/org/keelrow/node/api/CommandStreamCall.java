@@ -16,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.api.CommandStream;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.RequestBatch;
@@ -23,6 +24,7 @@ import org.keelrow.api.v1.Result;
 import org.keelrow.api.v1.ResultBatch;
 import org.keelrow.node.api.access.Caller;
 import org.keelrow.node.api.commands.Commands;
+import org.keelrow.node.api.commands.Try;
 import org.keelrow.node.api.common.ApiError;
 import org.keelrow.protocol.command.Reply;
 
@@ -62,14 +64,24 @@ final class CommandStreamCall implements StreamObserver<RequestBatch> {
   private boolean lastBatchSeen;
   private boolean ended;
 
+  /** Whether a wait has elapsed since the share was last less than half used. */
+  private boolean isStuck;
+
   private final class Waiting implements Consumer<Reply> {
     final Commands.Accepted accepted;
     final long expiryNanos;
     Reply reply = Commands.waitElapsed();
+    @Nullable Try attempt;
 
     Waiting(Commands.Accepted accepted, long nowNanos) {
       this.accepted = accepted;
       this.expiryNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(accepted.waitMs());
+    }
+
+    void leave() {
+      if (attempt != null) {
+        attempt.leave();
+      }
     }
 
     @Override
@@ -129,7 +141,7 @@ final class CommandStreamCall implements StreamObserver<RequestBatch> {
       }
       waiting.computeIfAbsent(next.accepted.waitMs(), _ -> new LinkedHashSet<>()).add(next);
       outstanding++;
-      commands.submit(next.accepted, call.share(), next);
+      next.attempt = commands.submit(next.accepted, call.share(), next);
     }
     send();
   }
@@ -166,7 +178,10 @@ final class CommandStreamCall implements StreamObserver<RequestBatch> {
     long now = System.nanoTime();
     for (SequencedSet<Waiting> alike : waiting.values()) {
       while (!alike.isEmpty() && now - alike.getFirst().expiryNanos >= 0) {
-        finish(alike.removeFirst(), Commands.waitElapsed());
+        Waiting elapsed = alike.removeFirst();
+        elapsed.leave();
+        isStuck = true;
+        finish(elapsed, Commands.waitElapsed());
       }
     }
     waiting.values().removeIf(Set::isEmpty);
@@ -209,10 +224,20 @@ final class CommandStreamCall implements StreamObserver<RequestBatch> {
         && !reading
         && outstanding + unsent.size() < MAX_OUTSTANDING
         && unsent.size() < CommandStream.MAX_BATCH
-        && !call.share().commands.isHalfUsed()) {
+        && !isMakingRoom()) {
       reading = true;
       results.request(1);
     }
+  }
+
+  /**
+   * A burst waits unread for its earlier part. But what outlasts its wait may be for an end that is
+   * off for weeks. The stream is then read on, and what the share has no room for is refused.
+   */
+  private boolean isMakingRoom() {
+    boolean isShort = call.share().commands.isHalfUsed();
+    isStuck &= isShort;
+    return isShort && outstanding > 0 && !isStuck;
   }
 
   private void fail(ApiError error) {
@@ -223,6 +248,7 @@ final class CommandStreamCall implements StreamObserver<RequestBatch> {
   private void end() {
     ended = true;
     ticker.cancel(false);
+    waiting.values().forEach(alike -> alike.forEach(Waiting::leave));
     waiting.clear();
     unsent.clear();
   }

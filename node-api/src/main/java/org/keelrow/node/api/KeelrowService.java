@@ -98,6 +98,7 @@ import org.keelrow.node.api.books.ViewMapping;
 import org.keelrow.node.api.commands.Commands;
 import org.keelrow.node.api.commands.KeptChoices;
 import org.keelrow.node.api.commands.Quotes;
+import org.keelrow.node.api.commands.Try;
 import org.keelrow.node.api.common.ApiError;
 import org.keelrow.node.api.common.BlockClock;
 import org.keelrow.node.api.common.ContractNames;
@@ -173,7 +174,8 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
       ServiceRequestContext context,
       StreamObserver<Result> out) {
     CompletableFuture<Reply> reply = new CompletableFuture<>();
-    commands.submit(accepted, call.share(), reply::complete);
+    Try attempt = commands.submit(accepted, call.share(), reply::complete);
+    var _ = reply.whenComplete((_, _) -> attempt.leave());
     // A call that is dropped must not stay behind its timer.
     var _ = context.whenRequestCancelled().thenRun(() -> reply.cancel(false));
     reply

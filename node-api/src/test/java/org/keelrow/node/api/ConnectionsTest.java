@@ -149,7 +149,7 @@ class ConnectionsTest extends ScriptedApiTestBase {
     CommandStream commands = operator.stream(stream);
     var calls = KeelrowGrpc.newFutureStub(operator.async().getChannel());
     for (int i = 0; i < 1000; i++) {
-      var call = calls.execute(mark("bob").build());
+      var call = calls.execute(mark("bob").setRequestId("r" + i).build());
       host.submitted.take();
       call.cancel(true);
     }

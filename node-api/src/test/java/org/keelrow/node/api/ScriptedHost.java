@@ -30,6 +30,7 @@ import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.Scrape;
 import org.keelrow.node.AuditTrail;
 import org.keelrow.node.Host;
+import org.keelrow.node.Revocable;
 import org.keelrow.node.Vitals;
 import org.keelrow.node.api.access.Tokens;
 import org.keelrow.protocol.chain.Block;
@@ -214,6 +215,10 @@ public final class ScriptedHost implements Host {
                   List.of(account, requestId), _ -> Reply.Done.with(first.height()));
           default -> script.apply(command);
         };
+    if (callback instanceof Revocable offered
+        && !(reply instanceof Reply.Failed failed && failed.retryAfterMs() > 0)) {
+      offered.onTaken().run();
+    }
     if (reply != null) {
       callback.accept(reply);
     }

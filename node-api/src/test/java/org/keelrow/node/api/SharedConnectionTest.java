@@ -6,8 +6,8 @@ import com.linecorp.armeria.client.ClientFactory;
 import io.grpc.stub.ClientCallStreamObserver;
 import io.grpc.stub.ClientResponseObserver;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -41,9 +41,12 @@ class SharedConnectionTest extends ScriptedApiTestBase {
       assertAnswers(other, 1);
       // The node stops reading after about 12,000 of these, and the rest are several MiB.
       CommandStream stream = busy.stream(new Collector());
-      Request unanswered = mark("alice").setWaitMs(600_000).build();
+      Request.Builder unanswered = mark("alice").setWaitMs(600_000);
       for (int batch = 0; batch < 60; batch++) {
-        stream.send(Collections.nCopies(1000, unanswered));
+        stream.send(
+            IntStream.range(1000 * batch, 1000 * batch + 1000)
+                .mapToObj(n -> unanswered.setRequestId("r" + n).build())
+                .toList());
       }
       while (host.submitted.size() < 10_000) {
         Thread.sleep(10);

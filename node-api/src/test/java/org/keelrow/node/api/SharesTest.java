@@ -20,6 +20,8 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -36,6 +38,7 @@ import org.keelrow.api.v1.IndexValue;
 import org.keelrow.api.v1.PartyQuery;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
+import org.keelrow.node.api.access.Share;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.Reply;
@@ -147,7 +150,8 @@ class SharesTest extends ScriptedApiTestBase {
           .setValue(0);
     }
     int taken = 0;
-    while (greedy.calls().execute(large.build()).getCode() == ErrorCode.NO_ERROR) {
+    while (greedy.calls().execute(large.setRequestId("large " + taken).build()).getCode()
+        == ErrorCode.NO_ERROR) {
       assertThat(++taken).isLessThan(100);
     }
     Result refused = greedy.calls().execute(mark("").build());
@@ -167,21 +171,67 @@ class SharesTest extends ScriptedApiTestBase {
     host.script =
         command -> command.asGiven() instanceof Command.Update ? null : Reply.Done.with(1);
     var calls = client(token("alice", Role.ADMIN).getSecret()).calls();
-    Request mark = mark("").setWaitMs(1).build();
+    AtomicInteger ids = new AtomicInteger();
+    Supplier<Request> mark =
+        () -> mark("").setRequestId("r" + ids.incrementAndGet()).setWaitMs(1).build();
     try (var desks = Executors.newVirtualThreadPerTaskExecutor()) {
       for (int desk = 0; desk < 32; desk++) {
         desks.execute(
             () -> {
-              while (calls.execute(mark).getCode() == ErrorCode.NO_ERROR) {
+              while (calls.execute(mark.get()).getCode() == ErrorCode.NO_ERROR) {
                 // It waits for none of them.
               }
             });
       }
     }
-    assertThat(calls.execute(mark).getCode()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(calls.execute(mark.get()).getCode()).isEqualTo(ErrorCode.OVERLOADED);
     Request.Builder transfer = Request.newBuilder().setRequestId("t");
     transfer.getTransferBuilder().setTo("bob").setAmount(5);
     assertThat(calls.execute(transfer.build()).getOutcome()).isEqualTo(Result.Outcome.DONE);
+  }
+
+  @Test
+  void repeatsCountOnceAndWhatWaitsSilencesNoStream() throws Exception {
+    host.script = _ -> null;
+    KeelrowClient desk = client(token("alice", Role.TRADING).getSecret());
+    Collector repeats = new Collector();
+    CommandStream stream = desk.stream(repeats);
+    for (int round = 0; round < 10; round++) {
+      stream.send(marks(0, 5000));
+      for (int n = 0; n < 5000; n++) {
+        assertThat(repeats.results.take().getCode()).isEqualTo(ErrorCode.NO_ERROR);
+      }
+    }
+    assertThat(host.submitted).hasSize(5000);
+
+    stream.send(marks(5000, 15_000));
+    stream.send(marks(15_000, 25_000));
+    stream.send(marks(25_000, 25_001));
+    for (int n = 0; n <= 20_000; n++) {
+      assertThat(repeats.results.take().getOutcome()).isEqualTo(Result.Outcome.PENDING);
+    }
+    Collector fresh = new Collector();
+    desk.stream(fresh).send(marks(25_001, 25_002));
+    assertThat(fresh.results.take().getCode()).isEqualTo(ErrorCode.OVERLOADED);
+  }
+
+  private static List<Request> marks(int from, int to) {
+    return IntStream.range(from, to)
+        .mapToObj(n -> mark("").setRequestId("r" + n).setWaitMs(1).build())
+        .toList();
+  }
+
+  @Test
+  void otherTokensMarksLeaveRoomAndNothingShutsOutAnIdleToken() {
+    Share whole = Share.ofHeap(0);
+    Share busy = whole.part(0);
+    busy.commands.add(1 << 20);
+    whole.commands.add(32 << 20);
+    assertThat(busy.commands.hasRoomFor(true)).isFalse();
+    assertThat(busy.commands.hasRoomFor(false)).isTrue();
+    whole.commands.add(32 << 20);
+    assertThat(busy.commands.hasRoomFor(false)).isFalse();
+    assertThat(whole.part(0).commands.hasRoomFor(false)).isTrue();
   }
 
   @Test

@@ -16,8 +16,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.keelrow.api.v1.AccessToken.Role;
-import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.Request;
+import org.keelrow.api.v1.RequestBatch;
 
 /** Bodies that come a byte at a time, under a valid token, to a node with a heap of 384 MB. */
 @Timeout(value = 100, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -26,6 +26,9 @@ class TinyPiecesTest extends ScriptedApiTestBase {
   private static final String HTTP2 = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\4\0\0\0\0\0";
   private static final String TAKES_THE_WINDOW = "\0\0\0\4\1\0\0\0\0";
   private static final String CHUNK = "1\r\n \r\n";
+
+  /** A stream is held only while a command of its own waits. */
+  private static final String UNANSWERED = messageOf(mark("").setWaitMs(600_000).build());
 
   private final List<Socket> sockets = new ArrayList<>();
 
@@ -61,7 +64,8 @@ class TinyPiecesTest extends ScriptedApiTestBase {
             + field(":authority", "node")
             + field("content-type", "application/grpc")
             + field("authorization", "Bearer " + tokenWhoseStreamsAreHeld());
-    Socket held = connect(HTTP2 + TAKES_THE_WINDOW + frame(1, 4, headers));
+    Socket held =
+        connect(HTTP2 + TAKES_THE_WINDOW + frame(1, 4, headers) + frame(0, 0, UNANSWERED));
     sendWhileOpen(held, frame(0, 0, " ").repeat(500_000));
     awaitClosed(held);
     assertThat(http("/health", "", null).statusCode()).isEqualTo(200);
@@ -73,7 +77,10 @@ class TinyPiecesTest extends ScriptedApiTestBase {
     String token = tokenWhoseStreamsAreHeld();
     var closed = new CountDownLatch(1);
     for (int i = 0; i < 4; i++) {
-      Socket held = connect(http1("ExecuteStream", "application/grpc", token));
+      Socket held =
+          connect(
+              http1("ExecuteStream", "application/grpc", token)
+                  + "%x\r\n%s\r\n".formatted(UNANSWERED.length(), UNANSWERED));
       Thread.startVirtualThread(
           () -> {
             sendWhileOpen(held, CHUNK.repeat(130_000));
@@ -112,10 +119,17 @@ class TinyPiecesTest extends ScriptedApiTestBase {
           .setValue(0);
     }
     var calls = client(token).calls();
-    while (calls.execute(large.build()).getCode() == ErrorCode.NO_ERROR) {
-      // Commands that get no reply use up its share.
+    // Commands that get no reply use up over half of its share of 24 MiB.
+    for (int n = 0; n <= (13 << 20) / (4 * large.build().getSerializedSize()); n++) {
+      var _ = calls.execute(large.setRequestId("large " + n).build());
     }
     return token;
+  }
+
+  private static String messageOf(Request request) {
+    byte[] batch = RequestBatch.newBuilder().addRequests(request).build().toByteArray();
+    var message = ByteBuffer.allocate(5 + batch.length).put((byte) 0).putInt(batch.length);
+    return new String(message.put(batch).array(), ISO_8859_1);
   }
 
   private static String http1(String call, String type, String token) {

@@ -2,6 +2,7 @@ package org.keelrow.protocol.party;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -18,6 +19,7 @@ import org.keelrow.protocol.command.TokenLimit;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.party.account.Account;
 import org.keelrow.protocol.party.core.MachineContext;
+import org.keelrow.protocol.party.core.RequestState;
 import org.keelrow.protocol.party.core.Requests;
 import org.keelrow.protocol.party.seam.ChannelFacts;
 import org.keelrow.protocol.party.seam.LeaseFacts;
@@ -79,6 +81,8 @@ final class Commands {
       case Command.Limited limited -> startLimited(id, requestId, limited);
       case Command.CountOpens opens -> countOpens(id, opens);
       case Command.Open open -> machines.contracts.onOpen(id, requestId, open, limit);
+      case Command.WithdrawAsk withdrawal when !withdrawal.waiting().isEmpty() ->
+          withdrawWaiting(id, withdrawal, limit);
       case Command.OnContract on -> machines.contracts.onCommand(id, on, limit);
       case Command.HandOff handOff -> handOff(id, handOff);
       case Command.DeclineRenewal decline ->
@@ -119,6 +123,63 @@ final class Commands {
       case Command.Unpack packed -> new PackedDrops(c, machines).putBack(packed);
       case Command.Summarise _ -> throw new IllegalArgumentException("a summary does not queue");
     };
+  }
+
+  /** Whether a try of this would start nothing, since its request has ended or is under way. */
+  boolean knows(String requestId, Command command) {
+    if (!c.saved.archive().hasAllRecords()) {
+      return false;
+    }
+    long id = Requests.idOf(c.account, requestId);
+    RequestState request = c.requests.table.get(id);
+    if (request != null && !request.isPending()) {
+      return true;
+    }
+    return switch (command.asGiven()) {
+      case Command.Open open ->
+          request != null
+              && machines.contracts.peerOf(open.terms(c.account, requestId).address()) >= 0;
+      case Command.OnContract on ->
+          (request != null || (on instanceof Command.Update update && update.mayBeAMark()))
+              && machines.contracts.hasStep(on.contract(), id);
+      default -> false;
+    };
+  }
+
+  /** An ask that has not come yet fails for good, so that neither that try nor a repeat acts. */
+  private @Nullable Reply withdrawWaiting(
+      long id, Command.WithdrawAsk withdrawal, @Nullable TokenLimit limit) {
+    if (c.requests.begin(id, withdrawal) instanceof Reply.Done done) {
+      return done;
+    }
+    List<Command.WithdrawAsk.Waiting> meant =
+        withdrawal.waiting().stream()
+            .filter(one -> withdrawal.ask() == 0 || withdrawal.ask() == idOf(one))
+            .toList();
+    if (meant.isEmpty()) {
+      return machines.contracts.onCommand(id, withdrawal, limit);
+    }
+    Refusal.WRONG_STATE.unless(
+        meant.size() == 1,
+        "several asks wait; name one, such as "
+            + idOf(meant.getFirst())
+            + ", which is request "
+            + meant.getFirst().requestId());
+    Command.WithdrawAsk.Waiting ask = meant.getFirst();
+    if (knows(ask.requestId(), ask.command())) {
+      machines.contracts.withdraw(withdrawal.contract(), idOf(ask), withdrawal.reason());
+    } else {
+      c.requests.refused(
+          idOf(ask), ask.command(), new Reply.Failed(Refusal.REJECTED, withdrawal.reason()));
+      c.proposals.dropIfEnded(idOf(ask));
+    }
+    var done = new Reply.Done(withdrawal.contract(), c.height(), null);
+    c.requests.remember(id, done);
+    return done;
+  }
+
+  private long idOf(Command.WithdrawAsk.Waiting ask) {
+    return Requests.idOf(c.account, ask.requestId());
   }
 
   /** A token with a limit may start no exit, but hears how one ended that the party has taken. */

@@ -265,6 +265,11 @@ public final class Party {
     }
   }
 
+  /** Whether a command would start nothing, since its request has ended or is under way. */
+  public boolean knows(String requestId, Command command) {
+    return commands.knows(requestId, command);
+  }
+
   /** The other end of a contract, or -1 if it has no such contract. */
   public int peerOf(Hash contract) {
     return machines.contracts.peerOf(contract);

@@ -138,6 +138,10 @@ public sealed interface Command {
       this(contract, operation, ageMs, AgeBy.ID, scope, false);
     }
 
+    public boolean mayBeAMark() {
+      return ageBy != AgeBy.NOT_A_MARK;
+    }
+
     public Update aged(long ms) {
       return aged(ms, ageBy);
     }
@@ -237,8 +241,18 @@ public sealed interface Command {
    * Done when saved.
    *
    * @param reason what this end's record says of it. Under one id, the wording does not matter.
+   * @param waiting the asks on the contract that the host has, and the party may not have yet. An
+   *     {@code ask} of 0 stands for the only one. They are no part of what is asked.
    */
-  record WithdrawAsk(Hash contract, long ask, String reason) implements OnContract {
+  record WithdrawAsk(Hash contract, long ask, String reason, List<Waiting> waiting)
+      implements OnContract {
+    /** A request that its host has taken. */
+    public record Waiting(String requestId, Once command) {}
+
+    public WithdrawAsk(Hash contract, long ask, String reason) {
+      this(contract, ask, reason, List.of());
+    }
+
     public WithdrawAsk(Hash contract, long ask) {
       this(contract, ask, ContractView.WITHDRAWN);
     }

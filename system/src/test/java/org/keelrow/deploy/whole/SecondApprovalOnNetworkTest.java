@@ -272,6 +272,39 @@ class SecondApprovalOnNetworkTest extends ApiOnNetworkTestBase {
   }
 
   @Test
+  void anApprovalIsDoneAndRecordedOnceAndOutlastsARestartWhileThePayeeIsOff() throws Exception {
+    String terms = "terms { balance { stakes { first: 90000 second: 1 } maturity: 500000 } }";
+    String id = done("alice", "open { peer: 'bob' %s }", terms).getId();
+    guard(0);
+    Request pay =
+        request("alice", "update { contract: '%s' operation { pay: 700 } }".formatted(id));
+    WaitingProposal shown = held(clerk, pay);
+    stop("bob");
+    Request approval = decision(shown, true).toBuilder().setWaitMs(2000).build();
+    try {
+      for (KeelrowClient by : List.of(as(ben), as(clerk), client("alice"))) {
+        Result result = by.calls().execute(approval);
+        for (int n = 0; n < 10 && result.getOutcome() == Outcome.PENDING; n++) {
+          result = by.calls().execute(approval);
+        }
+        assertThat(result.getOutcome()).isEqualTo(Outcome.DONE);
+      }
+      assertThat(
+              calls("alice")
+                  .listAudit(AuditQuery.newBuilder().setPageSize(1000).build())
+                  .getEntriesList())
+          .filteredOn(entry -> entry.getDetail().contains("proposal " + shown.getId() + " of"))
+          .singleElement()
+          .satisfies(entry -> assertThat(entry.getToken()).isEqualTo(ben.getId()));
+      restart("alice", false);
+    } finally {
+      start("bob");
+    }
+    OneJvmNetwork.await("the payment, with no repeat", () -> proposals().isEmpty());
+    assertThat(contract("alice", id).getState().getBalance()).isEqualTo(-700);
+  }
+
+  @Test
   void aRevokedTokensRequestIsNotStartedAndTheNodesFilesEndALockOut() throws Exception {
     guard(0);
     WaitingProposal stolen = held(clerk, request("alice", PAY.formatted(1_00)));

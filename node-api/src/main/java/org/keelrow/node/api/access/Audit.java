@@ -183,9 +183,15 @@ public final class Audit implements AutoCloseable {
         .setRequestId(request.getRequestId());
   }
 
-  public void asked(AuditEntry.Builder entry) {
-    if (recent.putIfAbsent(new Identity(entry), false) == null) {
-      add(entry);
+  /** Whether the trail has this command, so that a repeat adds nothing but its outcome. */
+  public boolean has(AuditEntry command) {
+    return recent.containsKey(new Identity(command)) || late.follows(command);
+  }
+
+  /** The command reaches its party. A try that is turned away before that leaves no entry. */
+  public void asked(AuditEntry command, Request request) {
+    if (!late.follows(command) && recent.putIfAbsent(new Identity(command), false) == null) {
+      add(command.toBuilder().setRequest(request));
     }
   }
 

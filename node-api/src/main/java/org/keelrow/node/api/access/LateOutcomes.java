@@ -37,6 +37,11 @@ final class LateOutcomes {
     }
   }
 
+  boolean follows(AuditEntry entry) {
+    return open.get(new Id(entry)) instanceof AuditEntry followed
+        && followed.getDigest() == entry.getDigest();
+  }
+
   /** Blocks. Gives each command that has ended, once. */
   synchronized void sweep(BiConsumer<AuditEntry, Reply> ended) {
     open.forEach(

@@ -16,6 +16,9 @@ public final class Share {
   /** A blotter of 8 MB must fit, with room beside it. */
   private static final long SMALLEST_BYTES = 12 << 20;
 
+  /** A dozen commands. */
+  private static final long OWN_BYTES = 12 << 10;
+
   /** Building a page takes up to a quarter of this. */
   private static final long HEAP_PER_TURN = 48 << 20;
 
@@ -90,6 +93,17 @@ public final class Share {
 
     public boolean isNearlyUsed() {
       return used.get() > most / 3 * 2;
+    }
+
+    /**
+     * For a command. Marks leave a third to the rest, also in the whole. A token with next to
+     * nothing under way is not shut out by what others have.
+     */
+    public boolean hasRoomFor(boolean mark) {
+      if (used.get() < OWN_BYTES) {
+        return true;
+      }
+      return !isUsedUp() && !(mark && (isNearlyUsed() || (whole != null && whole.isNearlyUsed())));
     }
 
     public boolean isUsedUp() {

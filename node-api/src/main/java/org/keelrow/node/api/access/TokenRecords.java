@@ -126,9 +126,19 @@ public final class TokenRecords implements AutoCloseable {
   }
 
   /**
-   * A copy that may be behind cannot tell a bad token from one that the other has made or renewed.
+   * A node that may be behind its keepers, or its other copy, cannot tell a bad token from one that
+   * has been made or renewed since.
    */
   public void requireAllKnown() {
+    requireNoOtherCopyAhead();
+    if (!caughtUp) {
+      throw new ApiError(
+          ErrorCode.NOT_READY,
+          "the node does not know this token, but has not read its keepers' records yet");
+    }
+  }
+
+  private void requireNoOtherCopyAhead() {
     Host.Health health = host.health();
     boolean isCurrent =
         caughtUp && health.state() == Host.State.SERVING && health.keepers().hasQuorum();
@@ -160,7 +170,7 @@ public final class TokenRecords implements AutoCloseable {
   AccessToken revoke(String id) {
     if (!caughtUp) {
       // A standby cannot know that the caller's own token still holds.
-      requireAllKnown();
+      requireNoOtherCopyAhead();
     }
     AccessToken token = stop(id);
     // Neither the disk nor the keepers may hold up the other.

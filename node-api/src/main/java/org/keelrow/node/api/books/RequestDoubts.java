@@ -34,7 +34,7 @@ import org.keelrow.rules.StripRules;
 import org.keelrow.rules.StripTerms;
 
 /** Weighs a party's requests before they are sent, so that no client has a rule of its own. */
-public record RequestDoubts(Host host, Names names, Tries tries, int account) {
+public record RequestDoubts(Host host, Names names, Tries<?> tries, int account) {
   private static final int MOST = 1000;
 
   public Doubts of(DoubtQuery query) {

@@ -72,6 +72,17 @@ final class CommandMapping {
     };
   }
 
+  /** Refuses what is out of range among the fields in which a repeat may differ, but its wait. */
+  static void checkWhatMayDiffer(Request request) {
+    Inputs.cents("seen_version", request.getSeenVersion());
+    Inputs.cents("ask_lifetime_ms", request.getAskLifetimeMs());
+    if (request.hasDecide()) {
+      Inputs.text("reason", request.getDecide().getReason(), Command.Decide.MAX_REASON);
+    } else if (request.hasCloseChannel()) {
+      Inputs.text("reason", request.getCloseChannel().getReason(), Command.CloseChannel.MAX_REASON);
+    }
+  }
+
   /** For a change of policy or listing, gives the command that fetches what is to be changed. */
   static Command read(
       Request request,

@@ -3,8 +3,10 @@ package org.keelrow.node.api.commands;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -12,18 +14,13 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
-import org.keelrow.api.Errors;
-import org.keelrow.api.RequestIds;
 import org.keelrow.api.v1.AccessToken;
-import org.keelrow.api.v1.AccessToken.Role;
 import org.keelrow.api.v1.AuditEntry;
 import org.keelrow.api.v1.ContractState;
 import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
-import org.keelrow.api.v1.Terms;
 import org.keelrow.node.Host;
 import org.keelrow.node.Revocable;
 import org.keelrow.node.api.access.Access;
@@ -35,8 +32,6 @@ import org.keelrow.node.api.access.Tokens;
 import org.keelrow.node.api.access.TradingLimits;
 import org.keelrow.node.api.books.StepResults;
 import org.keelrow.node.api.common.ApiError;
-import org.keelrow.node.api.common.ContractNames;
-import org.keelrow.node.api.common.Inputs;
 import org.keelrow.node.api.common.MarkAges;
 import org.keelrow.node.api.common.Names;
 import org.keelrow.node.api.common.PolicyMapping;
@@ -54,23 +49,18 @@ import org.keelrow.protocol.command.Summary;
 import org.keelrow.protocol.doc.ContractTerms;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.Side;
-import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
-import org.keelrow.rules.StandardRules;
 
 /** Gives requests to their parties, and words the replies as results. */
 public final class Commands {
   private static final int QUOTES_A_PARTY = 4096;
-  private static final int COMMAND_BYTES = 512;
   private static final int DEFAULT_WAIT_MS = 30_000;
-  private static final int MAX_WAIT_MS = 600_000;
   private static final Duration SUMMARY_LIMIT = Duration.ofSeconds(5);
   private static final String REPEAT = "; repeat the request under the same id";
   private static final Reply WAIT_ELAPSED = new Reply.Pending("no outcome yet" + REPEAT);
 
   private final Host host;
-  private final Access access;
   private final Names names;
   private final Audit audit;
   private final QuotedRates quoted;
@@ -79,7 +69,10 @@ public final class Commands {
   private final Askers askers;
   private final Countersigning countersigning;
   private final Set<Change> changing = ConcurrentHashMap.newKeySet();
-  private final Tries tries = new Tries();
+  private final Tries<Accepted> tries = new Tries<>();
+  private final Refusals refusals;
+  private final WaitingAsks asks;
+  private final RequestChecks checks;
 
   /** A change that reads a value first. One at a time, so that none undoes another. */
   private record Change(int account, Request.CommandCase kind) {}
@@ -91,6 +84,7 @@ public final class Commands {
    * @param entry what its entries in the audit trail share; null if it is only counted there
    * @param early whether it came before the node served, and so before its records could revoke the
    *     token
+   * @param flawed whether it is refused for what another try under its id need not share
    */
   public record Accepted(
       Caller caller,
@@ -100,6 +94,7 @@ public final class Commands {
       String id,
       @Nullable AuditEntry entry,
       boolean early,
+      boolean flawed,
       Waits.Wait waited) {
     public boolean isBulk() {
       return request.getBulk() && command instanceof Command.Update;
@@ -108,15 +103,31 @@ public final class Commands {
     public long waitMs() {
       return request.getWaitMs() == 0 ? DEFAULT_WAIT_MS : request.getWaitMs();
     }
+
+    /** Whether its party would take the one for a repeat of the other. */
+    boolean asksTheSameAs(Accepted other) {
+      if (command instanceof Command.Once own && other.command instanceof Command.Once others) {
+        return Arrays.equals(own.encode(), others.encode())
+            && Objects.equals(namedPpm(), other.namedPpm());
+      }
+      return command.equals(other.command)
+          && CommandMapping.asked(request).equals(CommandMapping.asked(other.request));
+    }
+
+    private @Nullable Long namedPpm() {
+      return command instanceof Command.Priced priced ? priced.scope().namedPpm() : null;
+    }
   }
 
   public Commands(Host host, Access access, Audit audit, Tokens tokens) {
     this.audit = audit;
     this.host = host;
-    this.access = access;
     this.names = access.names();
     this.quoted = new QuotedRates(host, QUOTES_A_PARTY);
-    this.others = new OtherParties(access, tries);
+    this.refusals = new Refusals(access, tries);
+    this.asks = new WaitingAsks(host);
+    this.others = new OtherParties(access, refusals);
+    this.checks = new RequestChecks(refusals, audit, quoted, others, asks);
     this.waits = new Waits(host);
     this.askers = new Askers(host);
     this.countersigning = new Countersigning(this, access, tokens, audit);
@@ -134,8 +145,12 @@ public final class Commands {
     return others;
   }
 
-  public Tries tries() {
+  public Tries<Accepted> tries() {
     return tries;
+  }
+
+  WaitingAsks asks() {
+    return asks;
   }
 
   public QuotedRates quoted() {
@@ -144,178 +159,66 @@ public final class Commands {
 
   /** Throws for a request that is refused, which {@link #refusal} then words. */
   public Accepted accept(Caller caller, Request request) {
-    return accept(caller, request, account -> read(request, account));
+    return checks.accept(caller, request, false);
   }
 
-  /** The same for a request that names its contract by a reference. It blocks. */
+  /** The same, and finds the contract that a reference names. It blocks. */
   public Accepted acceptByReference(Caller caller, Request request) {
-    return accept(
-        caller,
-        request,
-        account -> {
-          Request named;
-          try {
-            named = ContractNames.resolve(request, host, account, one -> read(one, account));
-          } catch (ContractNames.Unclear unclear) {
-            return refuse(request, unclear.why());
-          }
-          return read(named, account);
-        });
+    return checks.accept(caller, request, true);
   }
 
-  private Accepted accept(Caller caller, Request request, IntFunction<Command> reader) {
-    others.requireNoneTook(caller, request);
-    Terms terms = request.getOpen().getTerms();
-    if (terms.hasRaw()
-        && !StandardRules.BOOK.has(terms.getRaw().getRules())
-        && isKnown(caller, request)) {
-      throw new ApiError(
-          ErrorCode.NOT_READY, "this id is in use, and the node lacks the jar with those rules");
-    }
-    try {
-      return check(caller, request, reader);
-    } catch (ApiError refused) {
-      if (refused.code() == ErrorCode.FORBIDDEN) {
-        audit.forbidden(caller, request, refused.detail());
-        throw isKnown(caller, request) ? refused.withholding("ask with that role") : refused;
-      }
-      throw refused;
-    }
+  /** The callback gets one reply, on any thread, unless the try {@link Try#leave leaves} first. */
+  public Try submit(Accepted accepted, Share share, Consumer<Reply> callback) {
+    Try attempt = new Try(this, accepted, share, callback);
+    attempt.start();
+    return attempt;
   }
 
-  /** Whether the party has the request's id. A caller that may not read the party is not told. */
-  private boolean isKnown(Caller caller, Request request) {
-    try {
-      int account = access.party(caller, request.getParty(), Role.READ_ONLY);
-      access.requireLatest();
-      return tries.knows(account, request.getRequestId(), host.views(account));
-    } catch (ApiError refused) {
-      return Errors.isTransient(refused.code());
-    }
-  }
-
-  private Accepted check(Caller caller, Request request, IntFunction<Command> reader) {
-    boolean early = !access.isServing() || !host.store().archive().hasAllRecords();
-    int account = access.party(caller, request.getParty(), CommandMapping.roleFor(request));
-    String requestId = requestId(request.getRequestId());
-    Inputs.range("wait_ms", request.getWaitMs(), 0, MAX_WAIT_MS);
-    Command asked = reader.apply(account);
-    Command command =
-        asked instanceof Command.Open open ? quoted.hold(caller, account, open) : asked;
-    if (command instanceof Command.Open open
-        && request.getOpen().getTerms().hasForward()
-        && !early) {
-      command =
-          EarlierOpens.asTaken(new Views(account, host.network(), host.store()), requestId, open);
-    }
-    String id =
-        command instanceof Command.Open open
-            ? open.terms(account, requestId).address().toString()
-            : "";
-    if (Audit.isCounted(request)) {
-      audit.count(caller, account, request);
-      return new Accepted(caller, request, account, command, id, null, early, new Waits.Wait());
-    }
-    audit.requireRoom(caller, request);
-    long key = Audit.keyOf(account, request);
-    AuditEntry.Builder entry =
-        audit.entryFor(caller, account, request).setKey(key).setDigest(digestOf(request, command));
-    // An early open is refused, and without the records its contract is not known.
-    entry.setContract(
-        command instanceof Command.OnContract on ? on.contract().toString() : early ? "" : id);
-    Accepted accepted =
-        new Accepted(caller, request, account, command, id, entry.build(), early, new Waits.Wait());
-    audit.asked(entry.setRequest(request));
-    return accepted;
-  }
-
-  static String requestId(String given) {
-    Inputs.require(!given.isEmpty(), "request_id is required, so that a retry is safe");
-    return Inputs.text("request_id", given, RequestIds.MAX_BYTES);
-  }
-
-  /** A change of policy or listing is known by what was asked, whatever comes of it. */
-  private static long digestOf(Request request, Command command) {
-    return Views.digestOf(
-        command instanceof Command.Once once
-            ? once
-            : new Command.SetPolicy(Policy.DEFAULT, CommandMapping.asked(request)));
-  }
-
-  /** A refusal that depends on the directory goes to the party, which makes it final. */
-  private Command read(Request request, int account) {
-    try {
-      return CommandMapping.read(
-          request, account, names, host.network().params(), id -> host.views(account).terms(id));
-    } catch (ApiError | Malformed refused) {
-      if (ApiError.of(refused).code() == ErrorCode.NOT_FOUND) {
-        return refuse(request, refused);
-      }
-      throw refused;
-    }
-  }
-
-  private static Command refuse(Request request, RuntimeException refused) {
-    ApiError error = ApiError.of(refused);
-    return new Command.Refuse(
-        new Reply.Failed(Refusal.valueOf(error.code().name()), error.detail()),
-        CommandMapping.asked(request));
-  }
-
-  /**
-   * The callback gets one reply, on any thread. Until then the command counts against the share.
-   */
-  public void submit(Accepted accepted, Share share, Consumer<Reply> callback) {
-    if (accepted.early()) {
-      callback.accept(new Reply.Failed(Refusal.NOT_READY, "the node is starting or stopping"));
-      return;
-    }
-    if (share.commands.isUsedUp()
-        || (MarkAges.mayBeMark(accepted.request()) && share.commands.isNearlyUsed())) {
-      callback.accept(
-          new Reply.Failed(Refusal.OVERLOADED, "this token has too many commands under way"));
-      return;
-    }
-    long bytes = COMMAND_BYTES + 4L * accepted.request().getSerializedSize();
-    share.commands.add(bytes);
-    tries.begin(accepted.account(), accepted.request().getRequestId());
-    waits.begin(accepted);
-    ApprovalWait.start(
-        answer -> {
-          if (accepted.request().hasCountersign()) {
-            countersigning.submit(
-                accepted, share, (decision, reply) -> offer(accepted, decision, reply), answer);
-          } else {
-            submit(accepted, answer);
-          }
-        },
-        accepted.request().getWaitMs(),
+  /** Gives the one try that is under way to its party. */
+  void give(Accepted accepted, Consumer<Reply> callback) {
+    Consumer<Reply> noted =
         reply -> {
-          share.commands.add(-bytes);
-          tries.end(accepted.account(), accepted.request().getRequestId());
-          waits.end(accepted, reply);
-          AuditEntry entry = accepted.entry();
-          if (entry != null) {
-            audit.answered(entry, reply);
+          try {
+            asks.onReply(accepted, reply);
+            if (accepted.entry() instanceof AuditEntry entry && accepted.waited().wasTaken) {
+              audit.answered(entry, reply);
+            }
+          } finally {
+            callback.accept(reply);
           }
-          callback.accept(reply);
-        });
+        };
+    try {
+      give(accepted, asks.onSent(accepted), noted);
+    } catch (RuntimeException failure) {
+      // With no reply, every repeat would wait for this try for good.
+      noted.accept(new Reply.Failed(Refusal.NOT_READY, ApiError.of(failure).detail()));
+    }
   }
 
-  private void submit(Accepted accepted, Consumer<Reply> callback) {
+  private void give(Accepted accepted, Command command, Consumer<Reply> callback) {
     Request request = accepted.request();
-    if (accepted.command() instanceof Command.Update mark && MarkAges.isNeededFor(request)) {
+    if (command instanceof Command.Countersign) {
+      countersigning.submit(
+          accepted, (decision, reply) -> offer(accepted, decision, reply), callback);
+      return;
+    }
+    if (command instanceof Command.WithdrawAsk(var contract, long ask, var reason, _)) {
+      var waiting = asks.on(accepted.account(), contract);
+      offer(accepted, new Command.WithdrawAsk(contract, ask, reason, waiting), callback);
+      return;
+    }
+    if (command instanceof Command.Update mark && MarkAges.isNeededFor(request)) {
       new MarkAges(host)
           .submit(
               accepted.account(),
               request.getRequestId(),
               mark,
               request.getBulk(),
-              command -> askers.of(accepted.caller(), request, command),
-              whileAllowed(accepted.caller(), callback));
+              aged -> askers.of(accepted.caller(), request, aged),
+              whileAllowed(accepted, callback));
       return;
     }
-    if (accepted.command() instanceof Command.ToIssuer(Item item, _)) {
+    if (command instanceof Command.ToIssuer(Item item, _)) {
       var _ =
           host.ledger()
               .rehearse(accepted.account(), item)
@@ -327,8 +230,8 @@ public final class Commands {
                           callback));
       return;
     }
-    if (!request.hasSetPolicy() && !request.hasPublish()) {
-      offer(accepted, accepted.command(), callback);
+    if (!(command instanceof Command.Summarise)) {
+      offer(accepted, command, callback);
       return;
     }
     Change change = new Change(accepted.account(), request.getCommandCase());
@@ -336,6 +239,7 @@ public final class Commands {
       callback.accept(new Reply.Failed(Refusal.OVERLOADED, "an earlier change is under way"));
       return;
     }
+    onTaken(accepted);
     Consumer<Reply> finish =
         reply -> {
           changing.remove(change);
@@ -357,7 +261,7 @@ public final class Commands {
   private void offer(Accepted accepted, Command command, Consumer<Reply> callback) {
     Request request = accepted.request();
     Caller caller = accepted.caller();
-    Revocable reply = whileAllowed(caller, callback); // Before the token's limits are read.
+    Revocable reply = whileAllowed(accepted, callback); // Before the token's limits are read.
     boolean limited = TradingLimits.applyTo(caller) && !Audit.isCounted(request);
     host.offer(
         accepted.account(),
@@ -372,9 +276,17 @@ public final class Commands {
         reply);
   }
 
-  private static Revocable whileAllowed(Caller caller, Consumer<Reply> callback) {
+  private Revocable whileAllowed(Accepted accepted, Consumer<Reply> callback) {
+    Caller caller = accepted.caller();
     AccessToken token = caller.token();
-    return new Revocable(() -> caller.mayDoLessThan(token), callback);
+    return new Revocable(() -> caller.mayDoLessThan(token), () -> onTaken(accepted), callback);
+  }
+
+  private void onTaken(Accepted accepted) {
+    if (accepted.entry() instanceof AuditEntry entry) {
+      accepted.waited().wasTaken = true;
+      audit.asked(entry, accepted.request());
+    }
   }
 
   private static Reply.Failed objection(Throwable failure) {
@@ -427,15 +339,20 @@ public final class Commands {
           yield done(accepted, done, result.clone());
         } catch (Refused stopping) {
           // Its state cannot be read without the contract's rules, and a repeat will have them.
-          yield refused(result, new ApiError(ErrorCode.NOT_READY, "the node is stopping"));
+          yield refusals.word(result, new ApiError(ErrorCode.NOT_READY, "the node is stopping"));
         }
       }
       case Reply.Pending pending ->
           result.setOutcome(Result.Outcome.PENDING).setDetail(inWords(accepted, pending)).build();
       case Reply.Failed failed when failed.code().isTransient() ->
-          refused(
+          refusals.word(
               result.setRetryAfterMs(RetryTimes.after(accepted.request(), failed.retryAfterMs())),
               new ApiError(ApiError.codeOf(failed.code()), failed.detail()));
+      case Reply.Failed failed when accepted.flawed() && failed.code() == Refusal.REQUEST_REUSED ->
+          refusals.word(
+              result,
+              ApiError.invalid(((Command.Refuse) accepted.command()).why().detail())
+                  .withholding("repeat it as it was first sent"));
       case Reply.Failed failed ->
           result
               .setOutcome(Result.Outcome.FAILED)
@@ -457,24 +374,7 @@ public final class Commands {
   }
 
   public Result refusal(Request request, Throwable failure) {
-    return refused(Result.newBuilder().setTag(request.getTag()), ApiError.of(failure));
-  }
-
-  /**
-   * A node that is busy, starting or at fault cannot tell what became of an earlier try: that is
-   * pending.
-   */
-  private Result refused(Result.Builder result, ApiError error) {
-    ErrorCode code = error.code();
-    if ((code == ErrorCode.NOT_FOUND || code == ErrorCode.OVERLOADED) && !access.isServing()) {
-      return refused(result, new ApiError(ErrorCode.NOT_READY, "the node is starting or stopping"));
-    }
-    boolean unknown = Errors.isTransient(code) || code == ErrorCode.INTERNAL || error.isWithheld();
-    return result
-        .setOutcome(unknown ? Result.Outcome.PENDING : Result.Outcome.FAILED)
-        .setCode(code)
-        .setDetail(error.detail())
-        .build();
+    return refusals.word(Result.newBuilder().setTag(request.getTag()), ApiError.of(failure));
   }
 
   private Result done(Accepted accepted, Reply.Done done, Result.Builder result) {
@@ -524,7 +424,7 @@ public final class Commands {
         command = new Command.SetPolicy(next, asked);
       }
     } catch (ApiError | Malformed refused) {
-      command = refuse(request, refused);
+      command = RequestChecks.refuse(request, refused);
     }
     host.submit(
         accepted.account(),

@@ -5,6 +5,8 @@ import com.google.protobuf.TextFormat;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -23,7 +25,6 @@ import org.keelrow.node.api.access.Caller;
 import org.keelrow.node.api.access.Share;
 import org.keelrow.node.api.access.Tokens;
 import org.keelrow.node.api.common.ApiError;
-import org.keelrow.node.api.common.ContractNames;
 import org.keelrow.node.api.common.Inputs;
 import org.keelrow.node.api.common.Notes;
 import org.keelrow.node.api.common.QueryThreads;
@@ -32,9 +33,45 @@ import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Proposal;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.protocol.rules.Refused;
+import org.keelrow.protocol.store.StoreClosed;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Shows approvers what waits, and starts what they approve. The party decides who may. */
-public record Countersigning(Commands commands, Access access, Tokens tokens, Audit audit) {
+public final class Countersigning implements AutoCloseable {
+  /** An approval is done once it is saved, but it waits this long for what it has started. */
+  private static final long LONGEST_WAIT_MS = 10_000;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Countersigning.class);
+
+  private final Commands commands;
+  private final Access access;
+  private final Tokens tokens;
+  private final Audit audit;
+  private final ApprovedRequests approved;
+
+  /** The bound on proposals is the real one. */
+  private final Share share = Share.ofHeap(0);
+
+  Countersigning(Commands commands, Access access, Tokens tokens, Audit audit) {
+    this.commands = commands;
+    this.access = access;
+    this.tokens = tokens;
+    this.audit = audit;
+    this.approved = new ApprovedRequests(access, this::startApproved);
+  }
+
+  /** From now on it starts again what is approved and has not happened. */
+  public void start() {
+    approved.start();
+  }
+
+  @Override
+  public void close() {
+    approved.close();
+  }
+
   /**
    * Blocks.
    *
@@ -109,7 +146,6 @@ public record Countersigning(Commands commands, Access access, Tokens tokens, Au
    */
   void submit(
       Commands.Accepted decision,
-      Share share,
       BiConsumer<Command, Consumer<Reply>> party,
       Consumer<Reply> callback) {
     inTheBackground(
@@ -129,8 +165,7 @@ public record Countersigning(Commands commands, Access access, Tokens tokens, Au
                   proposal != null && hasEnded(tokens.anyWithId(proposal.token()))),
               reply -> {
                 if (proposal != null && reply instanceof Reply.Done) {
-                  inTheBackground(
-                      callback, () -> follow(decision, proposal, share, reply, callback));
+                  inTheBackground(callback, () -> follow(decision, proposal, reply, callback));
                 } else {
                   callback.accept(reply);
                 }
@@ -139,11 +174,25 @@ public record Countersigning(Commands commands, Access access, Tokens tokens, Au
   }
 
   private void follow(
-      Commands.Accepted decision,
-      Proposal proposal,
-      Share share,
-      Reply done,
-      Consumer<Reply> callback) {
+      Commands.Accepted decision, Proposal proposal, Reply done, Consumer<Reply> callback) {
+    boolean approves = decision.request().getCountersign().getApprove();
+    // A repeat is done too, under any token, and so is the approval of what is approved.
+    if (!approves || !proposal.isApproved()) {
+      record(decision, proposal);
+    }
+    if (!approves || !canStart(proposal)) {
+      callback.accept(done);
+      return;
+    }
+    approved.onApproval(decision.account());
+    var _ =
+        start(decision.account(), proposal)
+            .completeOnTimeout(
+                done, Math.min(LONGEST_WAIT_MS, decision.waitMs() / 2), TimeUnit.MILLISECONDS)
+            .thenRun(() -> callback.accept(done));
+  }
+
+  private void record(Commands.Accepted decision, Proposal proposal) {
     AuditEntry asked = askedIn(proposal);
     Caller asker = tokens.anyWithId(proposal.token());
     boolean approves = decision.request().getCountersign().getApprove();
@@ -165,22 +214,44 @@ public record Countersigning(Commands commands, Access access, Tokens tokens, Au
                             : "",
                         asked.getAction(),
                         String.join(" ", asked.getDetail().lines().map(String::strip).toList()))));
-    if (!approves || !asked.hasRequest() || asker == null || hasEnded(asker)) {
-      callback.accept(done);
-    } else {
-      Request request = asked.getRequest().toBuilder().setParty(party).build();
-      commands.submit(
-          ContractNames.hasReference(request)
-              ? commands.acceptByReference(asker, request)
-              : commands.accept(asker, request),
-          share,
-          // If the party was too busy to take it, the approver's repeat tries again.
-          reply ->
-              callback.accept(
-                  reply instanceof Reply.Failed failed && failed.code().isTransient()
-                      ? new Reply.Failed(failed.code(), failed.detail())
-                      : done));
+  }
+
+  /** What the host does itself, such as making a token, is asked for again. */
+  private boolean canStart(Proposal proposal) {
+    return askedIn(proposal).hasRequest() && !hasEnded(tokens.anyWithId(proposal.token()));
+  }
+
+  /** Under the token that asked. Blocks, and then gives the party's reply when that comes. */
+  private CompletableFuture<Reply> start(int account, Proposal proposal) {
+    CompletableFuture<Reply> reply = new CompletableFuture<>();
+    Request request =
+        askedIn(proposal).getRequest().toBuilder().setParty(access.names().nameOf(account)).build();
+    if (tokens.anyWithId(proposal.token()) instanceof Caller asker) {
+      Try attempt =
+          commands.submit(commands.acceptByReference(asker, request), share, reply::complete);
+      var _ = reply.thenRun(attempt::leave);
     }
+    return reply;
+  }
+
+  /** Says whether any is left to look after. */
+  private boolean startApproved(int account) {
+    List<Proposal> left;
+    try {
+      left = waiting(account).stream().filter(one -> one.isApproved() && canStart(one)).toList();
+    } catch (Refused | StoreClosed notServing) {
+      return true;
+    }
+    for (Proposal proposal : left) {
+      if (!commands.tries().isUnderWay(account, askedIn(proposal).getRequest().getRequestId())) {
+        try {
+          var _ = start(account, proposal);
+        } catch (ApiError refusedForNow) {
+          LOG.debug("An approved request could not be started: {}", refusedForNow.detail());
+        }
+      }
+    }
+    return !left.isEmpty();
   }
 
   private static boolean hasEnded(@Nullable Caller asker) {

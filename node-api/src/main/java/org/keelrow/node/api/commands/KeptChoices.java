@@ -20,7 +20,7 @@ import org.keelrow.protocol.party.Views;
  * Keeps what a client chose for a request's first try. Each choice is saved under a request id of
  * its own, so the first value stands, and for as long as any request is kept.
  */
-public record KeptChoices(Host host, Tries tries, int account, Caller caller) {
+public record KeptChoices(Host host, Tries<?> tries, int account, Caller caller) {
   /** Longer than a client's id may be, so that the two never meet. */
   private static final String ID_PREFIX = "choice/".repeat(15);
 
@@ -28,7 +28,7 @@ public record KeptChoices(Host host, Tries tries, int account, Caller caller) {
 
   /** Blocks until the values are saved. */
   public Choices keep(Choices asked) {
-    String requestId = Commands.requestId(asked.getRequestId());
+    String requestId = RequestChecks.requestId(asked.getRequestId());
     Map<String, Command> given = new LinkedHashMap<>();
     for (Choice choice : asked.getChoicesList()) {
       String id = idOf(requestId, choice);

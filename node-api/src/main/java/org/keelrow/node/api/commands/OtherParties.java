@@ -11,10 +11,6 @@ import org.keelrow.node.Host;
 import org.keelrow.node.api.access.Access;
 import org.keelrow.node.api.access.Caller;
 import org.keelrow.node.api.common.ApiError;
-import org.keelrow.node.api.common.ContractNames;
-import org.keelrow.node.api.common.MarkAges;
-import org.keelrow.node.api.common.Tries;
-import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.store.Records;
 
@@ -24,26 +20,26 @@ import org.keelrow.protocol.store.Records;
  */
 public final class OtherParties {
   private final Access access;
-  private final Tries tries;
+  private final Refusals refusals;
 
   /** Read once, since a party whose records begin later is hosted. */
   private final Supplier<Set<Integer>> stored;
 
-  OtherParties(Access access, Tries tries) {
+  OtherParties(Access access, Refusals refusals) {
     this.access = access;
-    this.tries = tries;
+    this.refusals = refusals;
     stored = Suppliers.memoize(() -> Set.copyOf(Records.accounts(access.host().store())));
   }
 
   /** Whether one of them has this id. */
   public boolean know(Caller caller, String named, String requestId) {
-    return any(caller, named, (account, views) -> tries.knows(account, requestId, views));
+    return any(
+        caller, named, (account, views) -> refusals.tries().knows(account, requestId, views));
   }
 
   /** Throws, without a final refusal, if one of them may have taken the request. */
   void requireNoneTook(Caller caller, Request request) {
-    if (any(
-        caller, request.getParty(), (account, views) -> mayHaveTaken(request, account, views))) {
+    if (any(caller, request.getParty(), (account, _) -> refusals.mayHaveTaken(account, request))) {
       throw ApiError.invalid("this node has the records of several parties")
           .withholding("name the party");
     }
@@ -62,20 +58,5 @@ public final class OtherParties {
             : Sets.union(stored.get(), hosted);
     return others.stream()
         .anyMatch(one -> test.test(one, new Views(one, host.network(), host.store())));
-  }
-
-  private boolean mayHaveTaken(Request request, int account, Views views) {
-    String id = request.getRequestId();
-    String contract = request.getUpdate().getContract();
-    return tries.knows(account, id, views)
-        || ContractNames.hasResolved(id, views)
-        || (MarkAges.mayBeMark(request)
-            && request.hasAgeMs()
-            && ContractNames.isId(contract)
-            && switch (views.traceOf(id, Hash.parse(contract))) {
-              case FOUND -> true;
-              case MAYBE_DROPPED -> MarkAges.mayBeForgotten(request, views);
-              case NONE -> false;
-            });
   }
 }

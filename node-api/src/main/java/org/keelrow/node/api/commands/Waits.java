@@ -63,8 +63,18 @@ public final class Waits {
     /** How often each was found. Used by the sweep only. */
     private @Nullable Map<Delay, Integer> found;
 
+    /** Whether it has reached its party. Set only if the audit trail needs to know. */
+    volatile boolean wasTaken;
+
+    /** That of the try which this one has joined. */
+    private volatile @Nullable Wait followed;
+
+    void follow(Wait first) {
+      followed = first;
+    }
+
     @Nullable Delay latest() {
-      return latest;
+      return followed instanceof Wait first ? first.latest : latest;
     }
 
     private void note(Delay delay) {

@@ -17,6 +17,7 @@ import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.MarkTrace;
+import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.party.Views;
 
@@ -60,17 +61,19 @@ public final class ContractNames {
    * The same request with the contract's id. What the reference first stands for is saved under an
    * id of its own, so that every try means the same contract whatever has opened since. It blocks.
    *
+   * @param unopened the contract that it means though the party does not have it yet, or zero
    * @param reader gives the command of a request that has an id
    */
   public static Request resolve(
-      Request request, Host host, int account, Function<Request, Command> reader) throws Unclear {
+      Request request, Host host, int account, Hash unopened, Function<Request, Command> reader)
+      throws Unclear {
     Hash now = Hash.ZERO;
     ApiError unclear =
         new ApiError(
             ErrorCode.NOT_FOUND,
             "no single contract had this reference when this request was first tried");
     try {
-      now = meaning(request, host.views(account), reader);
+      now = unopened.isZero() ? meaning(request, host.views(account), reader) : unopened;
     } catch (ApiError refused) {
       unclear = refused;
     }
@@ -81,15 +84,37 @@ public final class ContractNames {
       // Bad input must not use up its id.
       var _ = reader.apply(withId(request, now));
     }
-    var first =
-        new Command.FirstMeaning(
-            request.getRequestId(), now, new Blob(nameIn(request).getBytes(UTF_8)));
+    Command first = firstMeaning(request, now);
     Hash contract =
         new Notes(host, account).save(ID_PREFIX + request.getRequestId(), first).subject();
     if (contract.isZero()) {
       throw new Unclear(unclear);
     }
     return withId(request, contract);
+  }
+
+  /** The request with the id that an earlier try has saved for its reference, if one has. */
+  public static Optional<Request> asResolved(Request request, Views views) {
+    long digest = Views.digestOf(firstMeaning(request, Hash.ZERO));
+    return views.outcome(ID_PREFIX + request.getRequestId(), digest, Hash.ZERO)
+                instanceof Reply.Done saved
+            && !saved.subject().isZero()
+        ? Optional.of(withId(request, saved.subject()))
+        : Optional.empty();
+  }
+
+  /** Whether a contract under the mark's reference has taken it, or may have forgotten it. */
+  public static boolean mayHaveMarked(Request request, Views views) {
+    try {
+      return hasReference(request) && marked(request, views).isPresent();
+    } catch (ApiError tooOld) {
+      return true;
+    }
+  }
+
+  private static Command.FirstMeaning firstMeaning(Request request, Hash contract) {
+    return new Command.FirstMeaning(
+        request.getRequestId(), contract, new Blob(nameIn(request).getBytes(UTF_8)));
   }
 
   /** A request that the party knows already, by the id or from an older release, keeps its own. */

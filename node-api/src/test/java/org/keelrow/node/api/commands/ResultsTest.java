@@ -59,7 +59,9 @@ class ResultsTest extends ScriptedApiTestBase {
     Request open = open().setWaitMs(20).build();
     host.script = _ -> null;
     Result elapsed = operator.calls().execute(open);
-    Command.Open command = (Command.Open) host.submitted.remove().command();
+    ScriptedHost.Submitted first = host.submitted.remove();
+    Command.Open command = (Command.Open) first.command();
+    first.callback().accept(Reply.Failed.untaken("full", 1000));
     host.script = _ -> new Reply.Failed(Refusal.OVERLOADED, "full");
     Result overloaded = operator.calls().execute(open);
     host.state = Host.State.LOADING;

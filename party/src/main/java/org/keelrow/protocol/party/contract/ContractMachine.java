@@ -135,6 +135,24 @@ public final class ContractMachine extends Machine<ContractState> {
     };
   }
 
+  /** Whether this end's step is under way, or among the contract's last. */
+  public boolean hasStep(Hash address, long id) {
+    ContractState contract = c.contracts.get(address);
+    if (contract == null) {
+      return false;
+    }
+    StepId step = new StepId(contract.side, id);
+    return contract.recent.get(step) != null
+        || contract.asks.get(step) != null
+        || contract.inFlight.queue.containsKey(step);
+  }
+
+  /** As {@link Command.WithdrawAsk}, but with no record of its own. */
+  public void withdraw(Hash address, long ask, String reason) {
+    catchUp(address);
+    ContractCommands.withdrawAsk(c, new Command.WithdrawAsk(address, ask, reason));
+  }
+
   /** The contract, if the command is a mark that has been taken. Otherwise zero. */
   public Hash markedBy(Command command) {
     return command instanceof Command.Update update
