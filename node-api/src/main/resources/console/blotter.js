@@ -21,10 +21,11 @@ const describe = (row) =>
 
 const hubsOf = (row) => row.accept_rate_ppm !== undefined && html('small', {}, `hubs get at most ${percent(row.accept_rate_ppm)} a year`);
 
-const remarks = ({ rates, unpriced, still_cancelled }) => [
+const remarks = ({ rates, unpriced, still_cancelled, ignored }) => [
   ...rates.map((rate) => `The hubs get at most ${percent(rate.rate_ppm)} a year on ${count(rate.rows)} of the purchases.`),
   unpriced && `No path of hubs can carry ${count(unpriced)} of the purchases yet.`,
   still_cancelled && `Still cancelled: ${count(still_cancelled)}. To enter one again, give it a new trade id.`,
+  ...ignored.map((line) => `Ignored, ${line}.`),
 ].filter(Boolean).map((remark) => ` ${remark}`).join('');
 
 export function blotterPanel(party) {
@@ -112,15 +113,16 @@ async function importFile(party) {
       { name: 'mark', label: 'Decimal mark', options: Object.keys(MARKS) },
       { name: 'accept', label: 'Accept lines', hint: 'as --accept-line, such as 1, 14', optional: true },
       { name: 'columns', label: 'Accept columns', hint: 'as --accept-column, such as notes, budget', optional: true },
-      { name: 'words', label: 'Accept words', hint: 'as --accept-word, such as status=signed', optional: true },
+      { name: 'words', label: 'Accept words', hint: 'as --accept-word, such as status=signed, comment=*', optional: true },
       { name: 'skip', label: 'Skip bad rows', type: 'checkbox' },
     ],
     steps: { 'Dry run': send(true), Import: send(false) },
   });
 }
 
-const drawReceipt = ({ problems, rows }) => [
+const drawReceipt = ({ problems, rows, proposed_words }) => [
   problems.slice(0, LINES_SHOWN).map((problem) => warning(problem.detail)),
+  proposed_words.length > 0 && note(`If the cells that are not understood change nothing, put this under Accept words: ${proposed_words.join(', ')}`),
   table(rows.slice(0, LINES_SHOWN), {
     'Trade id': (row) => [row.trade_id, html('small', {}, row.counterparty)],
     Trade: (row) => [html('span', { class: 'wrap' }, describe(row)), hubsOf(row)],

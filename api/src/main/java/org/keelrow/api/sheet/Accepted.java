@@ -9,7 +9,8 @@ import java.util.Set;
  * @param lines a row's number stands for its remarks, and a title's or caption's for that and all
  *     the captions above it, as far as the rows under it go
  * @param columns by their headings
- * @param words each is a heading, an equals sign, and a cell that the reader does not know there
+ * @param words each is a heading, an equals sign, and a cell that the reader does not know there,
+ *     or * for all of those
  */
 public record Accepted(Set<Long> lines, Set<String> columns, Set<String> words) {
   public static final Accepted NOTHING = new Accepted(Set.of(), Set.of(), Set.of());

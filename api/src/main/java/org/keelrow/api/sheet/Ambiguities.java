@@ -3,6 +3,8 @@ package org.keelrow.api.sheet;
 import com.google.common.base.Suppliers;
 import java.math.BigDecimal;
 import java.time.LocalDate;
+import java.time.YearMonth;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -50,6 +52,8 @@ final class Ambiguities {
 
   private static final Pattern NUMBERED = Pattern.compile("\\d+[-/., ]+\\d");
 
+  private static final Pattern DAY_OR_MONTH_FIRST = Pattern.compile("(\\d\\d?[-/.,'’ ]+){2}\\d{4}");
+
   private static final int RECENT_DAYS = 31;
 
   private final List<Row> rows;
@@ -57,6 +61,10 @@ final class Ambiguities {
   private final Mark bySeparator;
   private final Supplier<Evidence<Mark>> marks;
   private final Map<String, Evidence<Dates.Order>> orders = new HashMap<>();
+  private final Map<String, Evidence<Dates.Order>> firstDays = new HashMap<>();
+  private final Map<String, Boolean> instants = new HashMap<>();
+  private final Map<String, Period> periods = new HashMap<>();
+  private final Map<String, List<LocalDate>> possible = new HashMap<>();
   private final Map<String, Boolean> daysFirst = new HashMap<>();
   private final Map<List<String>, LocalDate> dates = new HashMap<>();
 
@@ -103,21 +111,80 @@ final class Ambiguities {
   LocalDate date(String column, String text, LocalDate today) {
     return dates.computeIfAbsent(
         List.of(column, text),
-        _ -> TimeOfDay.dayOf(text, readDate(column, text, today), stated.zone()));
+        _ ->
+            TimeOfDay.dayOf(
+                text, readDate(column, text, today), stated.zone(), () -> hasInstants(column)));
+  }
+
+  private boolean hasInstants(String column) {
+    return instants.computeIfAbsent(
+        column,
+        _ -> rows.stream().anyMatch(row -> TimeOfDay.isPlainlyAnInstant(row.optional(column))));
+  }
+
+  /** A spreadsheet turns a month into its first day, which is a date like any other. */
+  Period period(String column, String text) {
+    if (!DAY_OR_MONTH_FIRST.matcher(text).lookingAt()) {
+      return periods.computeIfAbsent(text, Period::read);
+    }
+    LocalDate first =
+        stated.order().isPresent()
+            ? Dates.readings(text, Set.of(stated.order().get())).getFirst()
+            : firstDay(column, text);
+    if (first.getDayOfMonth() != 1) {
+      throw new SheetException("is %s, which is not a month's first day".formatted(first));
+    }
+    return Period.of(YearMonth.from(first));
+  }
+
+  /** It may also be the rest of a January, if the column or the calendar suggests that. */
+  private LocalDate firstDay(String column, String text) {
+    List<LocalDate> readings = Dates.readings(text, EnumSet.allOf(Dates.Order.class));
+    Set<Dates.Order> fitting = ordersOfFirstDays(text);
+    if (readings.size() == 1 || fitting.isEmpty()) {
+      return readings.getFirst();
+    }
+    Dates.Order order = fitting.iterator().next();
+    var others =
+        firstDays.computeIfAbsent(
+            column, _ -> evidence(List.of(column), Ambiguities::ordersOfFirstDays));
+    LocalDate first = Dates.readings(text, fitting).getFirst();
+    LocalDate other = readings.get(1 - readings.indexOf(first));
+    boolean nearToday =
+        Math.abs(other.toEpochDay() - LocalDate.now(ZoneOffset.UTC).toEpochDay()) <= RECENT_DAYS;
+    if (nearToday ? others.proves(order) : others.allows(order)) {
+      return first;
+    }
+    throw new SheetException(
+        "is ambiguous: it could be %s or %s%s; write a month as %s"
+            .formatted(first, other, others.examples(), YearMonth.from(first)));
+  }
+
+  /** The orders in which it is a month's first day, or else those in which it is a date at all. */
+  private static Set<Dates.Order> ordersOfFirstDays(String text) {
+    Set<Dates.Order> all = ordersOfNumbers(text);
+    Set<Dates.Order> firsts =
+        all.stream()
+            .filter(order -> Dates.readings(text, Set.of(order)).getFirst().getDayOfMonth() == 1)
+            .collect(Collectors.toSet());
+    return firsts.isEmpty() && all.size() == 1 ? all : firsts;
   }
 
   List<LocalDate> possibleDates(String text) {
-    return Dates.plainlyIn(
-        text, stated.order().map(Set::of).orElse(EnumSet.allOf(Dates.Order.class)));
+    return possible.computeIfAbsent(
+        text,
+        _ ->
+            Dates.plainlyIn(
+                text, stated.order().map(Set::of).orElse(EnumSet.allOf(Dates.Order.class))));
   }
 
   private LocalDate readDate(String column, String text, LocalDate today) {
-    Set<Dates.Order> possible =
+    Set<Dates.Order> likely =
         NAMED.matcher(text).lookingAt()
                 && daysFirst.computeIfAbsent(column, _ -> hasDaysFirst(column, today))
             ? Set.of(Dates.Order.DAY_FIRST)
             : EnumSet.allOf(Dates.Order.class);
-    List<LocalDate> readings = Dates.readings(text, stated.order().map(Set::of).orElse(possible));
+    List<LocalDate> readings = Dates.readings(text, stated.order().map(Set::of).orElse(likely));
     if (readings.size() == 1) {
       return readings.getFirst();
     }

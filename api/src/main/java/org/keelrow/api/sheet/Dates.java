@@ -24,6 +24,12 @@ public final class Dates {
   private static final Pattern SEPARATORS = Pattern.compile("[-/.,'’ ]+");
   private static final Pattern COMPACT = Pattern.compile("^((?:19|20)\\d\\d)(\\d\\d)(\\d\\d)?$");
   private static final Pattern AMOUNT = Pattern.compile("\\d+[,.'’ ]\\d{3}[,.'’ ]\\d+");
+  private static final Pattern MAY_BE_A_DATE = Pattern.compile("(?=.*\\d\\d).{6,60}");
+  private static final Pattern TIME = Pattern.compile("(?i)\\d\\d?(:\\d\\d){1,2}( ?[ap]m)?");
+  private static final Pattern ORDINAL = Pattern.compile("(?<=\\d)(st|nd|rd|th)\\b");
+  private static final Pattern AMONG_WORDS =
+      Pattern.compile(
+          "(?<![\\p{L}\\d])(\\d{1,4}[-/.]\\d\\d?[-/.]\\d{1,4}|20\\d{6}|" + Period.DAY + ")(?!\\d)");
   private static final List<DateTimeFormatter> PLAIN_DATES =
       formats(
           "uuuu M d",
@@ -76,9 +82,23 @@ public final class Dates {
 
   /** The dates that a cell under any heading could be. An amount such as 1,002.10 is none. */
   static List<LocalDate> plainlyIn(String text, Set<Order> possible) {
-    return AMOUNT.matcher(text).matches()
+    return AMOUNT.matcher(text).matches() || !MAY_BE_A_DATE.matcher(text).matches()
         ? List.of()
         : readings(text, formatsOf(possible), LocalDate::from);
+  }
+
+  /** The dates that a title could have among its words. */
+  public static List<LocalDate> within(String text) {
+    return AMONG_WORDS
+        .matcher(text)
+        .results()
+        .map(date -> ORDINAL.matcher(date.group()).replaceAll(""))
+        .flatMap(date -> plainlyIn(date, EnumSet.allOf(Order.class)).stream())
+        .toList();
+  }
+
+  static boolean isDateOrTime(String text) {
+    return TIME.matcher(text).matches() || !plainlyIn(text, EnumSet.allOf(Order.class)).isEmpty();
   }
 
   private static Stream<DateTimeFormatter> formatsOf(Set<Order> possible) {
@@ -97,7 +117,7 @@ public final class Dates {
   }
 
   /** The month that a cell such as Mar or 3 names without a year. */
-  public static Optional<Month> bareMonth(String text) {
+  static Optional<Month> bareMonth(String text) {
     return readings(text, BARE_MONTHS.stream(), Month::from).stream().findFirst();
   }
 

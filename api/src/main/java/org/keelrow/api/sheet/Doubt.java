@@ -7,7 +7,8 @@ import java.util.stream.Stream;
 
 /**
  * What free text can have against a row. One word raises it, wherever it stands, and no other word
- * takes it back. Only the user can, with {@link Accepted}. See journal/file-doubts.md.
+ * takes it back. Only the user can, with {@link Accepted}. It guards titles, and the columns whose
+ * unknown words are all accepted. See journal/file-doubts.md.
  */
 enum Doubt {
   CANCELLED(
@@ -15,17 +16,19 @@ enum Doubt {
       Wording.DEAD
           + "|(canc(el|l)|cxl|cncl|void|delet|reject|withdr[ae]w|revers|terminat|rescind|revok|novat"
           + "|supersed|duplicat|erron|abort|ann?ul|storn|gestorn|geannul|makuler|ακυρ|άκυρ)\\p{L}*"
-          + "|dupe?s?|errors?|mistakes?|mistaken(ly)?|invalid|scratch(ed)?|scrapped|killed|pulled"
+          + "|fail(ed|s)?|declined|dupe?s?|errors?|mistakes?|mistaken(ly)?|invalid|scratch(ed)?|scrapped|killed|pulled"
           + "|unwound|expired|lapsed|removed|ignored?|disregard|re ?booked|replaced|inactive"
           + "|unconfirmed|indicative|on hold|on subs|torn up|fell through|(called|deal|trade|is) off"
           + "|no (trade|deal)|(not|never|no longer|don t|dont) (to |be |yet |a ){0,3}"
           + "(book(ed)?|traded?|done|live|valid|agreed|confirmed|executed?|import(ed)?|enter"
           + "|used?|send|post(ed)?|settled?|approved?|open(ed)?|process(ed)?)"),
-  CURRENCY("may not be in USD", Wording.OTHER_CURRENCY),
+  CURRENCY("may not be in USD", Wording.OTHER_CURRENCY + "|ws|worldscale"),
   OPTION(
       "may be an option",
       "options?|swaptions?|straddles?|strangles?|collars?|strike|puts?(?! (through|on|in|up)\\b)"
-          + "|^calls?$|(?<=\\d )calls?|call (spread|\\d+)");
+          + "|^calls?$|(?<=\\d )calls?|call (spread|\\d+)"),
+  /** No word raises it. */
+  UNKNOWN("may differ from the rows above", "(?!)");
 
   /** It goes on from "the row". */
   final String meaning;

@@ -86,6 +86,6 @@ final class Header {
   }
 
   List<Integer> placesOf(Term term) {
-    return terms.computeIfAbsent(term, _ -> placesOf(Wording.like(term.headings)));
+    return terms.computeIfAbsent(term, _ -> placesOf(term.headings));
   }
 }

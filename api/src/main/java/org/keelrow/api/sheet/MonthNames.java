@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Pattern;
 
 /** A spreadsheet saves a month's name in its user's language. */
@@ -27,6 +28,10 @@ final class MonthNames {
               Month month = MONTHS.get(word.group().toLowerCase(Locale.ROOT));
               return month == null ? word.group() : month.name().substring(0, 3);
             });
+  }
+
+  static Optional<Month> called(String word) {
+    return Optional.ofNullable(MONTHS.get(word));
   }
 
   static boolean occurIn(String text) {

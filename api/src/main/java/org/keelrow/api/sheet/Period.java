@@ -16,6 +16,7 @@ public record Period(YearMonth first, int months) {
           Pattern.compile("(?i)Q(?<quarter>[1-4])" + GAP + YEAR),
           Pattern.compile("(?i)(?<quarter>[1-4])Q" + GAP + YEAR),
           Pattern.compile("(?i)(?<year>\\d{4})" + GAP + "Q(?<quarter>[1-4])"));
+  private static final Pattern SEVERAL_QUARTERS = Pattern.compile("(?i)Q(123|234|341|412)");
   private static final Pattern CALENDAR = Pattern.compile("(?i)Cal" + GAP + YEAR);
 
   /** Two parts, one of them a year. A number alone could be anything. */
@@ -27,7 +28,7 @@ public record Period(YearMonth first, int months) {
           + "(Q\\d|\\p{L}{3,10})|(?<!\\S)(20\\d\\d[-/]\\d\\d?|\\d\\d?[-/]20\\d\\d)(?!\\S)";
 
   /** A whole date has three parts, of which any two could pass for a month. */
-  private static final String DAY =
+  static final String DAY =
       "\\d\\d?(st|nd|rd|th|\\.)?(?<gap>[-/. ]?)\\p{L}{3,10}\\.?\\k<gap>(\\d\\d){1,2}"
           + "|\\p{L}{3,10}\\.?(?<after>[-/. ])\\d\\d?(,|\\k<after>)\\h?((\\d\\d){1,2}|\\d\\d?:\\d\\d)"
           + "|\\d{4}(?<both>[-/. ])\\p{L}{3,10}\\k<both>\\d\\d?";
@@ -39,7 +40,7 @@ public record Period(YearMonth first, int months) {
   private static final Pattern HAS_A_YEAR = Pattern.compile("\\d\\d");
 
   /** The periods that a cell plainly names, whatever its heading and its other words. */
-  public static List<Period> plainlyIn(String cell) {
+  static List<Period> plainlyIn(String cell) {
     List<Period> named = new ArrayList<>();
     if (!HAS_A_YEAR.matcher(cell).find()) {
       return named;
@@ -63,7 +64,17 @@ public record Period(YearMonth first, int months) {
     return named;
   }
 
+  /** Whether the cell is a period and nothing more. */
+  static boolean isPlainlyOne(String cell) {
+    return AT_PERIOD.matcher(cell).matches();
+  }
+
+  /** A file's cell is read by {@link Row#period}, which knows the order of its dates. */
   public static Period read(String text) {
+    if (SEVERAL_QUARTERS.matcher(text.strip()).matches()) {
+      throw new SheetException(
+          "may be three quarters; give each its own row, or write one quarter as Q2-34");
+    }
     for (Pattern form : QUARTERS) {
       Matcher quarter = form.matcher(text.strip());
       if (quarter.matches()) {
@@ -79,7 +90,7 @@ public record Period(YearMonth first, int months) {
   }
 
   /** A cell may name a period by its first and last months. */
-  public boolean isPlainlyNot(String cell) {
+  boolean isPlainlyNot(String cell) {
     List<YearMonth> named =
         plainlyIn(cell).stream().flatMap(period -> period.all().stream()).sorted().toList();
     return !named.isEmpty()

@@ -25,17 +25,33 @@ public record Position(boolean buying, Forward.Unit unit, List<Long> lots) {
     };
   }
 
-  /** Throws a {@link SheetException} if a cell gives another side, unit or size. */
-  public void check(Row row) {
-    Forward.Unit quoted = Lots.quoted(unit);
-    row.mustFit(Term.SIDE, () -> buying ? "a purchase" : "a sale", text -> isBuy(text) == buying);
-    Units.check(row, quoted);
-    row.mustFitUnder(
+  /** Throws a {@link SheetException} if a cell gives another side or size. */
+  void check(Row row) {
+    row.mustFit(
+        Term.SIDE, () -> buying ? "a purchase" : "a sale", (_, text) -> isBuy(text) == buying);
+    row.mustFit(
         Term.LOTS,
-        () ->
-            "a %s of %s lots"
-                .formatted(buying ? "purchase" : "sale", sizeOf(lots.getFirst()).toPlainString()),
+        this::inWords,
         (heading, text) -> isSize(row, heading, text) && !(buying && Numbers.isNegative(text)));
+  }
+
+  String inWords() {
+    return "a %s of %s lots"
+        .formatted(buying ? "purchase" : "sale", sizeOf(lots.getFirst()).toPlainString());
+  }
+
+  /** For a cell under any heading, which may be a size with its unit, or the unit of one. */
+  Fit fit(Row row, String heading, String text) {
+    if (Term.SIZE_UNIT.headings.test(heading) && SizeUnit.called(text).isPresent()) {
+      return Fit.AGREES;
+    }
+    try {
+      return unitIn(UNIT_IN_CELL, text).filter(in -> in != SizeUnit.OTHER).isPresent()
+          ? Fit.of(isSize(row, "", text))
+          : Fit.UNKNOWN;
+    } catch (SheetException somethingElse) {
+      return Fit.UNKNOWN;
+    }
   }
 
   /** The unit that is stated nearest to the figure counts. With none, it may be lots or tonnes. */

@@ -2,6 +2,7 @@ package org.keelrow.api.sheet;
 
 import java.math.BigDecimal;
 import java.time.LocalDate;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
@@ -16,30 +17,31 @@ import java.util.function.Supplier;
 public final class Row {
   private static final int LONGEST_QUOTE = 60;
 
-  /** A cell, with the name of its column. */
-  public record Cell(String column, String text) {}
+  /** What the rows of one file share. */
+  record Shared(
+      Header header, RowKind kind, Ambiguities ambiguities, OtherCells others, Reading reading) {}
 
   private final long line;
   private final List<String> cells;
-  private final Header header;
   private final List<Section> sections;
-  private final RowKind kind;
+  private final Shared file;
+  private final Header header;
   private final Ambiguities ambiguities;
+  private final BitSet compared = new BitSet(0);
+  private final boolean shaped;
   private boolean sound;
 
-  Row(
-      long line,
-      List<String> cells,
-      Header header,
-      List<Section> sections,
-      RowKind kind,
-      Ambiguities ambiguities) {
+  /**
+   * @param shaped false if it looks like a caption or a header
+   */
+  Row(long line, List<String> cells, List<Section> sections, boolean shaped, Shared file) {
     this.line = line;
     this.cells = cells;
-    this.header = header;
     this.sections = sections;
-    this.kind = kind;
-    this.ambiguities = ambiguities;
+    this.shaped = shaped;
+    this.file = file;
+    header = file.header;
+    ambiguities = file.ambiguities;
   }
 
   /** Counted from 1, as an editor would. */
@@ -52,8 +54,12 @@ public final class Row {
     return cellAt(header.placeOf(column));
   }
 
+  public boolean has(String column) {
+    return header.placeOf(column) >= 0;
+  }
+
   public boolean isCancelled() {
-    return kind.cancelledAt(this) >= 0;
+    return file.kind.cancelledAt(this) >= 0;
   }
 
   /** A name. One with a character that cannot be seen would silently be another name. */
@@ -85,6 +91,11 @@ public final class Row {
     return read(column, text -> ambiguities.date(column, text, today));
   }
 
+  /** A month, a quarter or a year. */
+  public Period period(String column) {
+    return read(column, text -> ambiguities.period(column, text));
+  }
+
   /** An unquoted 1,250 is two cells. That, or a cell left out, shifts all that follow it. */
   public boolean fitsHeader() {
     return cells.size() >= header.named()
@@ -107,69 +118,70 @@ public final class Row {
   }
 
   /**
-   * Refuses the row if any cell that states the term does not fit what will be done. A heading such
-   * as Size can also mean something else, so a cell that the test cannot read is refused only under
-   * the term's own name, or where it plainly stands in for that column.
+   * Refuses the row if a cell that it is not read by says something else, or is not understood.
+   * Every reader asks this of each row that it acts on.
    */
-  public void mustFit(Term term, Supplier<String> actual, Predicate<String> fits) {
-    mustFitUnder(term, actual, (_, cell) -> fits.test(cell));
+  public void mustMean(Meaning meaning) {
+    requireSound();
+    if (meaning.position() != null) {
+      meaning.position().check(this);
+    }
+    if (meaning.unit() != null) {
+      Units.check(this, meaning.unit());
+    }
+    file.others.check(this, meaning);
   }
 
-  /** The same, for a test that takes the {@link Wording#heading} and then the cell. */
-  void mustFitUnder(Term term, Supplier<String> actual, BiPredicate<String, String> fits) {
+  /** Whether it has the shape of a row, and lies under the header that it is read by. */
+  public boolean isPlainlyARow() {
+    return shaped && fitsHeader() && sections.stream().allMatch(one -> one.otherHeader() == null);
+  }
+
+  /** Whether the test holds for each cell that is not empty. */
+  public boolean holdsOnly(Predicate<String> test) {
+    return cells.stream().allMatch(cell -> Wording.isBlank(cell) || test.test(cell));
+  }
+
+  /** Lists the whole row as ignored, by one of its cells. */
+  public void leaveOut(String why, String column) {
+    file.reading.ignore(why, line, optional(column));
+  }
+
+  /**
+   * Refuses the row if a cell that states the term does not fit what will be done. A heading such
+   * as Size can also mean something else, so a cell that the test cannot read is left to {@link
+   * OtherCells}, unless it is under the term's own name or plainly stands in for that column.
+   *
+   * @param fits takes the {@link Wording#heading} and then the cell
+   */
+  void mustFit(Term term, Supplier<String> actual, BiPredicate<String, String> fits) {
     for (int place : header.placesOf(term)) {
+      boolean plain = term.isPlainlyStated(header.headingAt(place));
       try {
         if (Wording.isBlank(cellAt(place)) || fits.test(header.headingAt(place), cellAt(place))) {
+          compared.set(place);
           continue;
         }
       } catch (SheetException unreadable) {
         if (header.nameAt(place).equals(term.column())
-            || (optional(term.column()).isEmpty()
-                && term.isPlainlyStated(header.headingAt(place), cellAt(place)))) {
+            || (optional(term.column()).isEmpty() && plain)) {
           throw problemAt(place, String.valueOf(unreadable.getMessage()));
         }
         continue;
       }
-      if (term == Term.LOTS && !term.isPlainlyStated(header.headingAt(place), cellAt(place))) {
-        doubt(place, actual);
-      } else {
+      if (term != Term.LOTS || plain) {
         throw problemAt(place, "does not fit, since this is " + actual.get());
+      } else if (!file.kind.isAccepted(place)) {
+        throw problemAt(
+            place,
+            "does not fit, since this is %s; correct the row, or if that column is about something else give --accept-column '%s'"
+                .formatted(actual.get(), header.nameAt(place)));
       }
     }
   }
 
-  /**
-   * Puts the row in doubt if a cell that it is not read by, under any heading, is about something
-   * other than what will be done.
-   */
-  public void mustNotName(Supplier<String> actual, Predicate<String> isAnother) {
-    for (int place : kind.freePlaces()) {
-      if (!cellAt(place).isEmpty() && isAnother.test(cellAt(place))) {
-        doubt(place, actual);
-      }
-    }
-  }
-
-  /** The cells that nothing reads or checks, in columns that the user has not accepted. */
-  public List<Cell> unknownCells() {
-    return kind.unknownPlaces().stream()
-        .filter(place -> !Wording.isBlank(cellAt(place)))
-        .map(place -> new Cell(header.nameAt(place), cellAt(place)))
-        .toList();
-  }
-
-  /** The dates that a cell under any heading could be. Most cells can be none. */
-  public List<LocalDate> possibleDates(String cell) {
-    return ambiguities.possibleDates(cell);
-  }
-
-  private void doubt(int place, Supplier<String> actual) {
-    if (!kind.isHarmless(place)) {
-      throw problemAt(
-          place,
-          "does not fit, since this is %s; correct the row, or if that column is about something else give --accept-column '%s'"
-              .formatted(actual.get(), header.nameAt(place)));
-    }
+  boolean wasCompared(int place) {
+    return compared.get(place);
   }
 
   /** The first cell that states the term, or nothing. */
@@ -216,7 +228,7 @@ public final class Row {
         throw new SheetException("line %d %s".formatted(line, objection.get()));
       }
     }
-    kind.check(this);
+    file.kind.check(this);
     sound = true;
   }
 }

@@ -8,8 +8,6 @@ import static org.keelrow.api.sheet.Wording.TICK;
 import static org.keelrow.api.sheet.Wording.like;
 import static org.keelrow.api.sheet.Wording.words;
 
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
@@ -22,26 +20,24 @@ import java.util.function.Predicate;
 
 /**
  * What a row's other columns say about it. An export has options, other currencies and dead trades
- * beside its dollar forwards, and only those may be acted on. Under a heading that is known here, a
- * word that is not known refuses the row until the user accepts that word. Under any other, one
- * that raises a {@link Doubt} does. See journal/file-layouts.md.
+ * beside its dollar forwards, and only those may be acted on. This class finds the words that are
+ * known to speak against a row, and {@link OtherCells} stops those that are not known. See
+ * journal/file-layouts.md.
  */
 final class RowKind {
-  private static final int MOST_ACCEPTED_WORDS = 1000;
   private static final String OF = "(trade|deal|order|contract|booking|instrument|product|ffa)?";
   private static final String NO = "n|no|f|false|0|none|n a|na";
   private static final String YES = "y|yes|t|true|1|x|" + TICK;
   private static final String FLAG = "(flag)?(yn|yesno)?";
   static final String LIVE =
       "live|open|active|new|confirmed|done|executed|filled|booked|agreed|matched|traded|affirmed"
-          + "|approved|verified|validated|valid|ok|amend(ed|ment)?|modif(y|ied)|newt|modi|corr|buy|sell";
+          + "|approved|verified|validated|valid|ok|amend(ed|ment)?|modif(y|ied)|newt|modi|corr";
   private static final String FORWARD =
       "forwards?|fwd|ffa|swaps?|futures?|outright|freight|agreement|otc|dry|wet|tanker|container"
-          + "|cash|settled|buy|sell";
+          + "|cash|settled";
 
   /** How a trade was done, which a column such as Transaction Type may give. */
-  private static final String DEALT =
-      "|trade?|deal|0|n|b|s|bought|sold|purchase|sale|block|bilateral|voice|screen|hedge|";
+  private static final String DEALT = "|trade?|deal|0|n|block|bilateral|voice|screen|hedge|";
 
   /** These suit a price, but would not do for a trade that is yet to open. */
   private static final String OF_A_PRICE =
@@ -62,39 +58,33 @@ final class RowKind {
   private static final Predicate<String> DEAD_FLAG = like("(is)?(" + DEAD + ")" + FLAG);
   private static final Predicate<String> SAYS_YES = like(YES + "|" + DEAD);
 
-  /** A currency under such a heading is not that of the price or the collateral. */
-  private static final Predicate<String> NOT_OF_THE_PRICE =
-      like(".*(broker|commission|fee(?!d)|reporting|region|route|vessel|desk|trader(s|id|name|code)?\\b|initials).*")
-          .and(
-              like(".*(comment|note|remark|memo|text|message|recap|info|feedback|price|px|quote|collateral|(?<!(fee|commission|brokerage) ?)rate).*")
-                  .negate());
-
   private static final String NOT_LIVE =
       "is not a live trade's status, such as live or confirmed, nor cancelled";
   private static final String NOT_DOLLARS = "is not USD, the only currency here";
   private static final String OPTION = "is an option, not a forward";
 
   /**
-   * In a column with such a name, a cell must be empty, usual or accepted.
+   * What is known of the cells in a column with such a name.
    *
-   * @param against the cells that are known to speak against their row, which nobody can accept
+   * @param against the cells that speak against their row, which nobody can accept
+   * @param closed whether the user must accept each other word by itself
    */
   private record Rule(
       Predicate<String> column,
       Predicate<String> usual,
       Predicate<String> against,
-      String complaint) {
+      String complaint,
+      boolean closed) {
+    Rule(
+        Predicate<String> column,
+        Predicate<String> usual,
+        Predicate<String> against,
+        String complaint) {
+      this(column, usual, against, complaint, true);
+    }
+
     Rule(Predicate<String> column, Predicate<String> usual, String complaint) {
       this(column, usual, words -> !Doubt.raisedBy(words).isEmpty(), complaint);
-    }
-
-    static Rule forbidding(Predicate<String> column, Predicate<String> against, String complaint) {
-      return new Rule(column, against.negate(), against, complaint);
-    }
-
-    /** One that only forbids lets any other word through. */
-    boolean knowsItsWords() {
-      return !usual.test("?");
     }
   }
 
@@ -125,10 +115,12 @@ final class RowKind {
             like(YES),
             like(NO).or(SAYS_DEAD),
             "says that it is not live"),
-        Rule.forbidding(
+        new Rule(
             like("(is)?(approved?|valid|included?)" + FLAG),
+            like(YES),
             like("n|no|f|false|0"),
-            "says to leave it out; delete the row"),
+            "says to leave it out; delete the row",
+            false),
         new Rule(
             like(
                 "(trade|deal|contract|price|settle(ment)?|collateral|quote|notional)?"
@@ -140,10 +132,20 @@ final class RowKind {
             onlyWords(FORWARD + alsoUsual),
             SAYS_OPTION.or(words -> !Doubt.raisedBy(words).isEmpty()),
             "is not a forward, FFA, swap or future"),
-        Rule.forbidding(
-            like("(product|instrument|contract|strategy|structure)(name)?"), SAYS_OPTION, OPTION),
         new Rule(
-            like("(is)?option(type|style)?|putcall|callput|cp|pc|strike(price)?|premium"),
+            like("(product|instrument|contract|strategy|structure)(name)?"),
+            onlyWords(FORWARD),
+            SAYS_OPTION,
+            OPTION,
+            false),
+        // In FIX, a 0 here is a put.
+        new Rule(
+            like("optiontype|put(or)?call|callput|cp|pc"),
+            like(NO).and(like("0").negate()),
+            like(".*[1-9].*|c|p|" + YES).or(SAYS_OPTION),
+            OPTION),
+        new Rule(
+            like("(is)?option(style)?|strike(price)?|strkpx|premium"),
             like(NO + "|\\$? ?0( 0+)?"),
             like(".*[1-9].*|c|p|" + YES).or(SAYS_OPTION),
             "makes it an option, not a forward"));
@@ -159,7 +161,6 @@ final class RowKind {
       List<Rule> rules,
       List<Sign> signs,
       Set<Doubt> doubts,
-      Set<String> acceptedWords,
       Set<String> passed) {
     /** A yes or a tick says what its heading says. */
     List<Doubt> raisedBy(String cell, String words) {
@@ -175,24 +176,22 @@ final class RowKind {
     }
   }
 
-  private final List<Guard> guards = new ArrayList<>();
+  private final Map<Integer, Guard> guards = new TreeMap<>();
   private final List<Integer> statuses;
   private final List<Integer> deadFlags;
   private final boolean mayCancel;
   private final Set<Long> acceptedLines;
-  private final Set<Integer> harmless;
-  private final List<Integer> freePlaces = new ArrayList<>();
-  private final List<Integer> unknownPlaces = new ArrayList<>();
+  private final Set<Integer> acceptedPlaces;
 
   RowKind(Header header, Layout layout, Accepted accepted) {
     mayCancel = layout.kind() == Layout.Kind.TRADES;
     acceptedLines = accepted.lines();
     List<Rule> all = rules(mayCancel ? "" : OF_A_PRICE);
     // Others choose the names of parties and indexes, so no word in those may stop a file.
-    harmless = new HashSet<>(header.placesOf(Term.COUNTERPARTY));
+    Set<Integer> harmless = new HashSet<>(header.placesOf(Term.COUNTERPARTY));
     harmless.addAll(header.placesOf(Term.INDEX));
-    harmless.addAll(header.placesCalled(accepted.columns()));
-    SetMultimap<String, String> acceptedWords = byHeading(accepted.words());
+    acceptedPlaces = Set.copyOf(header.placesCalled(accepted.columns()));
+    harmless.addAll(acceptedPlaces);
     for (int place = 0; place < header.named(); place++) {
       String name = header.nameAt(place);
       String heading = header.headingAt(place);
@@ -201,55 +200,37 @@ final class RowKind {
         doubts.clear();
       } else if (layout.labels().contains(name)) {
         doubts.retainAll(Set.of(Doubt.CANCELLED));
-      } else if (NOT_OF_THE_PRICE.test(words(name))) {
+      } else if (OtherCells.OF_NAMES.test(heading)) {
         doubts.remove(Doubt.CURRENCY);
       }
       if (!layout.reads(name) || layout.labels().contains(name)) {
         List<Rule> rules = all.stream().filter(rule -> rule.column.test(heading)).toList();
         List<Sign> signs = SIGNS.stream().filter(sign -> sign.column.test(heading)).toList();
-        guards.add(
-            new Guard(place, name, rules, signs, doubts, acceptedWords.get(name), new HashSet<>()));
-      }
-      if (!layout.reads(name) && !harmless.contains(place)) {
-        freePlaces.add(place);
-        if (all.stream().noneMatch(rule -> rule.column.test(heading) && rule.knowsItsWords())
-            && !header.placesOf(Term.UNIT).contains(place)) {
-          unknownPlaces.add(place);
-        }
+        guards.put(place, new Guard(place, name, rules, signs, doubts, new HashSet<>()));
       }
     }
     statuses = header.placesOf(STATUS.or(EVENT));
     deadFlags = header.placesOf(DEAD_FLAG);
   }
 
-  private static SetMultimap<String, String> byHeading(Set<String> accepted) {
-    if (accepted.size() > MOST_ACCEPTED_WORDS) {
-      throw new SheetException("over 1,000 words are accepted");
-    }
-    SetMultimap<String, String> byHeading = HashMultimap.create();
-    for (String pair : accepted) {
-      String[] parts = pair.split("=", 2);
-      if (parts.length < 2) {
-        throw new SheetException(
-            "the accepted word %s is not in the form HEADING=WORD".formatted(Row.quoted(pair)));
-      }
-      byHeading.put(Sheet.columnName(parts[0].strip()), words(parts[1]));
-    }
-    return byHeading;
+  /** Whether the column is one whose every word matters, such as a status or a currency. */
+  boolean isClosed(int place) {
+    return rulesAt(place).stream().anyMatch(Rule::closed);
   }
 
-  /** The columns that the file is not read by, and that are not known to be harmless. */
-  List<Integer> freePlaces() {
-    return freePlaces;
+  /** Whether the column has a rule, by which the cell suits a live dollar forward. */
+  boolean isUsual(int place, String cell) {
+    List<Rule> rules = rulesAt(place);
+    return !rules.isEmpty() && rules.stream().allMatch(rule -> rule.usual.test(words(cell)));
   }
 
-  /** Those of them in which any word passes. */
-  List<Integer> unknownPlaces() {
-    return unknownPlaces;
+  boolean isAccepted(int place) {
+    return acceptedPlaces.contains(place);
   }
 
-  boolean isHarmless(int place) {
-    return harmless.contains(place);
+  private List<Rule> rulesAt(int place) {
+    Guard guard = guards.get(place);
+    return guard == null ? List.of() : guard.rules;
   }
 
   /**
@@ -262,22 +243,15 @@ final class RowKind {
     }
     boolean beyondDoubt = cancelledAt >= 0 || acceptedLines.contains(row.line());
     Map<Guard, Doubt> doubted = new TreeMap<>(Comparator.comparingInt(Guard::place));
-    for (Guard guard : guards) {
+    for (Guard guard : guards.values()) {
       String cell = row.cellAt(guard.place);
       if (Wording.isBlank(cell) || guard.passed.contains(cell)) {
         continue;
       }
       String words = words(cell);
       for (Rule rule : guard.rules) {
-        if (rule.usual.test(words)) {
-          continue;
-        } else if (rule.against.test(words)) {
+        if (!rule.usual.test(words) && rule.against.test(words)) {
           throw row.problemAt(guard.place, rule.complaint);
-        } else if (!guard.acceptedWords.contains(words)) {
-          throw row.problemAt(
-              guard.place,
-              "%s, as far as the reader can tell; correct the row, or if that word suits a live dollar forward give --accept-word '%s=%s', which --save-layout can keep"
-                  .formatted(rule.complaint, guard.name, words));
         }
       }
       if (beyondDoubt) {

@@ -29,12 +29,22 @@ record Section(Map<Doubt, List<String>> doubts, long acceptAt, @Nullable OtherHe
   static final Section PLAIN = new Section(Map.of(), 0, null);
   static final int MOST_NAMED = 8;
 
+  /** A line among the rows that is none may say anything of those under it. */
+  Section withStray(long line, String text, Accepted accepted) {
+    List<Doubt> known = Doubt.raisedBy(text);
+    return with(line, text, known.isEmpty() ? List.of(Doubt.UNKNOWN) : known, accepted);
+  }
+
   Section withCaption(long line, String text, Accepted accepted) {
+    return with(line, text, Doubt.raisedBy(text), accepted);
+  }
+
+  private Section with(long line, String text, List<Doubt> raised, Accepted accepted) {
     if (accepted.lines().contains(line)) {
       return new Section(Map.of(), 0, otherHeader);
     }
     Map<Doubt, List<String>> all = new TreeMap<>(doubts);
-    for (Doubt doubt : Doubt.raisedBy(text)) {
+    for (Doubt doubt : raised) {
       List<String> texts = new ArrayList<>(all.getOrDefault(doubt, List.of()));
       if (texts.size() <= MOST_NAMED) {
         texts.add(

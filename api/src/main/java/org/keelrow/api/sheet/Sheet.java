@@ -10,16 +10,18 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.BiFunction;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.keelrow.api.v1.Forward;
 
 /**
  * Reads a CSV file with a header: UTF-8, UTF-16 or Windows-1252, separated by commas, semicolons or
- * tabs. A title above the header and blank lines are skipped. "Own Collateral" names
- * own_collateral.
+ * tabs. Blank lines are skipped, and a title above the header is listed as ignored. "Own
+ * Collateral" names own_collateral.
  */
 public final class Sheet {
   public static final int MAX_BYTES = 32 << 20;
@@ -28,6 +30,9 @@ public final class Sheet {
   private static final Pattern BETWEEN_CELLS = Pattern.compile("[,;\\t\"]");
   private static final Pattern TOTAL =
       Pattern.compile("(?i)\\b((sub)?tota+l[es]?|sum(me)?|(gesamt)?ergebnis|gesamt)\\b");
+  private static final Pattern FIGURE = Pattern.compile("(?i)(usd?)?\\P{L}++(usd)?");
+  private static final Pattern IN_DOLLARS =
+      Pattern.compile("_?[(\\[](usd|us\\$|\\$)(?<per>[^)\\]]{0,20})[)\\]]$");
   private static final CharMatcher LINE_BREAK = CharMatcher.anyOf("\r\n");
   private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
 
@@ -44,14 +49,21 @@ public final class Sheet {
       return String.join(" ", cells).strip();
     }
 
-    /** Whether it has at least half of the cells that a row needs. */
+    /** Those of the cells that a row needs that are not empty. */
+    List<String> needed(Header header, List<String> required) {
+      return required.stream()
+          .map(header::placeOf)
+          .map(place -> place < cells.size() ? cells.get(place) : "")
+          .filter(cell -> !cell.isEmpty())
+          .toList();
+    }
+
+    /** Every kind of row has a figure or a date among the cells that it needs. */
     boolean mayBeARow(Header header, List<String> required) {
-      long filled =
-          required.stream()
-              .map(header::placeOf)
-              .filter(place -> place < cells.size() && !cells.get(place).isEmpty())
-              .count();
-      return !isOneCell() && 2 * filled >= required.size();
+      List<String> needed = needed(header, required);
+      return !isOneCell()
+          && 2 * needed.size() >= required.size()
+          && needed.stream().anyMatch(Sheet::isFigureOrDate);
     }
 
     Line without(int place) {
@@ -62,16 +74,12 @@ public final class Sheet {
       return new Line(number, rest, broken);
     }
 
-    /** Whether each cell that a row needs has words of its own and no figure, as in a header. */
-    boolean isAllWords(Header header, List<String> required) {
-      long headings =
-          required.stream()
-              .map(header::placeOf)
-              .map(place -> place < cells.size() ? cells.get(place) : "")
-              .filter(cell -> !Wording.isBlank(cell) && DIGIT.matchesNoneOf(cell))
-              .distinct()
-              .count();
-      return headings == required.size();
+    /** Whether it repeats two headings, or has different words and no figure where a row's are. */
+    boolean mayBeAHeader(Header header, List<String> required) {
+      List<String> needed = needed(header, required);
+      return required.stream().filter(this::names).count() > 1
+          || (needed.stream().noneMatch(Sheet::isFigureOrDate)
+              && 2 * needed.stream().distinct().count() > required.size());
     }
 
     boolean isOneCell() {
@@ -80,10 +88,6 @@ public final class Sheet {
 
     List<String> columns() {
       return cells.stream().map(Sheet::columnName).toList();
-    }
-
-    boolean names(List<String> columns) {
-      return columns.stream().allMatch(this::names);
     }
 
     /** Every row is asked, and the lengths spare nearly all of its cells the pattern. */
@@ -97,12 +101,16 @@ public final class Sheet {
 
   /** The rows of a file, or a {@link SheetException} if it cannot be read at all. */
   public static List<Row> read(byte[] file, Layout layout, Notation notation) {
-    return read(file, layout, notation, _ -> false);
+    return read(file, layout, notation, _ -> false, new Reading());
   }
 
-  /** The same, for a reader that will leave out lines of totals. Their words count as captions. */
+  /**
+   * The same, for a reader that tells its user what was ignored.
+   *
+   * @param isTotal the lines that the reader will leave out. Their words count as captions.
+   */
   public static List<Row> read(
-      byte[] file, Layout layout, Notation notation, Predicate<Row> isTotal) {
+      byte[] file, Layout layout, Notation notation, Predicate<Row> isTotal, Reading reading) {
     if (file.length > MAX_BYTES) {
       throw new SheetException("the file is larger than " + (MAX_BYTES >> 20) + " MiB");
     }
@@ -130,21 +138,19 @@ public final class Sheet {
     RowKind kind = new RowKind(names, layout, accepted);
     List<Row> rows = new ArrayList<>();
     Ambiguities ambiguities = new Ambiguities(rows, layout, separator, notation);
-    BiFunction<Line, List<Section>, Row> asRow =
-        (line, sections) -> new Row(line.number, line.cells, names, sections, kind, ambiguities);
+    var others = new OtherCells(names, layout, accepted, kind, ambiguities, reading);
+    var shared = new Row.Shared(names, kind, ambiguities, others, reading);
+    Function<Line, Row> asRow = line -> new Row(line.number, line.cells, List.of(), true, shared);
     // A cancellation needs only its id, and speaks for no other row.
     Predicate<Line> isCaption =
         line -> {
-          Row row = asRow.apply(line, List.of());
+          Row row = asRow.apply(line);
           return line.isOneCell()
               || !((line.mayBeARow(names, required) && !isTotal.test(row)) || row.isCancelled());
         };
     List<Line> body = records.subList(header + 1, records.size());
     // Sums, and captions with no row under them, may be about any row above.
-    Predicate<Line> isSum =
-        line ->
-            isTotal.test(asRow.apply(line, List.of()))
-                && (!line.isOneCell() || saysTotal(line.text()));
+    Predicate<Line> isSum = line -> isTotal.test(asRow.apply(line));
     long lastRow =
         body.reversed().stream().dropWhile(isCaption).mapToLong(Line::number).findFirst().orElse(0);
     Section footer =
@@ -154,24 +160,35 @@ public final class Sheet {
                 // A cancellation can look like a sum, and a sum of 1 like a cancellation.
                 .map(
                     line ->
-                        line.isOneCell()
-                            ? line
-                            : line.without(kind.cancelledAt(asRow.apply(line, List.of()))))
+                        line.isOneCell() ? line : line.without(kind.cancelledAt(asRow.apply(line))))
                 .toList(),
             accepted);
     Section section = captions(records.subList(0, header), accepted);
-    for (Line line : body) {
-      if (!(line.isOneCell() && accepted.lines().contains(line.number))) {
-        rows.add(asRow.apply(line, List.of(section, footer)));
+    for (Line title : records.subList(0, header)) {
+      reading.ignore("title", title.number, title.text());
+      if (!accepted.lines().contains(title.number)) {
+        reading.titles().put(title.number, title.text());
       }
-      // Only trades can be entered past a bad line, which a header with other names would be.
-      if (line.names(required)
-          || (layout.kind() == Layout.Kind.TRADES && line.isAllWords(names, required))) {
+    }
+    for (Line line : body) {
+      boolean sum = isSum.test(line);
+      boolean mayBeAHeader = !sum && line.mayBeAHeader(names, required);
+      boolean caption = !sum && !mayBeAHeader && isCaption.test(line);
+      if (sum) {
+        reading.ignore("totals", line.number, line.text());
+      }
+      if (caption && accepted.lines().contains(line.number)) {
+        reading.ignore("captions", line.number, line.text());
+      } else if (!(mayBeAHeader && line.columns().equals(columns))) {
+        boolean shaped = !caption && !mayBeAHeader;
+        rows.add(new Row(line.number, line.cells, List.of(section, footer), shaped, shared));
+      }
+      if (mayBeAHeader) {
         section =
             section.withHeader(
                 line.number, line.columns(), columns, names.placeOf(required.getFirst()));
-      } else if (isCaption.test(line) && !isSum.test(line)) {
-        section = section.withCaption(line.number, line.text(), accepted);
+      } else if (caption) {
+        section = section.withStray(line.number, line.text(), accepted);
       }
     }
     return rows;
@@ -185,7 +202,13 @@ public final class Sheet {
     Stream<String> top = Encodings.textOf(file).lines().filter(line -> !line.isBlank());
     for (List<String> names : top.limit(MOST_TITLE_LINES).map(Sheet::namesIn).toList()) {
       List<String> found =
-          choices.stream().flatMap(some -> some.stream().filter(names::contains).limit(1)).toList();
+          choices.stream()
+              .flatMap(
+                  some ->
+                      some.stream()
+                          .flatMap(one -> names.stream().filter(name -> isCalled(name, one)))
+                          .limit(1))
+              .toList();
       if (found.size() == choices.size()) {
         return found;
       }
@@ -193,6 +216,27 @@ public final class Sheet {
     throw new SheetException(
         "the header needs a column of each of these kinds: "
             + String.join("; ", choices.stream().map(some -> String.join(" or ", some)).toList()));
+  }
+
+  private static boolean isCalled(String name, String wanted) {
+    return name.startsWith(wanted)
+        && (name.equals(wanted) || IN_DOLLARS.matcher(name.substring(wanted.length())).matches());
+  }
+
+  /** The unit in a heading such as Price (USD/day). */
+  public static Optional<Forward.Unit> unitIn(String heading) {
+    Matcher aside = IN_DOLLARS.matcher(heading);
+    return aside.find() && !aside.group("per").isEmpty()
+        ? Optional.of(Units.read(aside.group("per")))
+        : Optional.empty();
+  }
+
+  /** Whether it is a number, or is or has a date or a period. */
+  public static boolean isFigureOrDate(String cell) {
+    return DIGIT.matchesAnyOf(cell)
+        && (FIGURE.matcher(cell).matches()
+            || !Period.plainlyIn(cell).isEmpty()
+            || Dates.isDateOrTime(cell));
   }
 
   /** Whether it has a word that labels a line of sums. */

@@ -1,11 +1,13 @@
 package org.keelrow.api.sheet;
 
 import java.util.Locale;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
-/** Something that a row can state, under its own name or another. See {@link Row#mustFit}. */
-public enum Term {
+/** Something that a row can state, under its own name or another. */
+enum Term {
   SIDE(
-      "(trade|our)?(side|direction)|buy(or)?sell|bs|longshort|(trade|deal|transaction)?(action|type)"),
+      "(trade|our)?(side|direction)|buy(or)?sell|bs|longshort|(trade|deal|transaction|txn|order)?(action|(action)?type)"),
   LOTS(
       "(no|number|total|open)?(of)?(lots?|quantity|qty|volume|size)((in)?("
           + SizeUnit.ANY
@@ -13,13 +15,23 @@ public enum Term {
   SIZE_UNIT("(quantity|qty|volume|size)(units?|uom)"),
   UNIT("(price|quote|quantity)?(units?|uom)|unitofmeasure"),
   MONTH("(contract|delivery|settlement|pricing)?(month|period|tenor)"),
-  INDEX("index"),
-  COUNTERPARTY("counterparty|cpty");
+  INDEX("index|route|underlying"),
+  COUNTERPARTY("counterparty|cpty"),
+  /** What any other heading states. */
+  OTHER(".*");
 
-  final String headings;
+  @SuppressWarnings("ImmutableEnumChecker") // It holds only a pattern.
+  final Predicate<String> headings;
 
   Term(String headings) {
-    this.headings = headings;
+    this.headings = Wording.like(headings);
+  }
+
+  static Term under(String heading) {
+    return Stream.of(values())
+        .filter(term -> term.headings.test(heading))
+        .findFirst()
+        .orElseThrow();
   }
 
   String column() {
@@ -27,12 +39,11 @@ public enum Term {
   }
 
   /** Whether a cell under one of its headings can be about nothing else. */
-  boolean isPlainlyStated(String heading, String cell) {
+  boolean isPlainlyStated(String heading) {
     return switch (this) {
       case LOTS -> !heading.endsWith("size") && !heading.endsWith("volume");
       case UNIT -> !heading.equals("units") && !heading.startsWith("quantity");
-      case MONTH -> cell.chars().anyMatch(Character::isDigit);
-      case SIDE, SIZE_UNIT, INDEX, COUNTERPARTY -> false;
+      default -> false;
     };
   }
 }

@@ -1,6 +1,7 @@
 package org.keelrow.api.sheet;
 
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.keelrow.api.v1.Forward;
@@ -11,6 +12,8 @@ public final class Units {
 
   /** These fit any unit. */
   private static final Predicate<String> NO_UNIT = Wording.like("lots?|usd|(us ?)?\\$");
+
+  private static final Predicate<String> IN_DOLLARS = Wording.like("(?i)(usd|(us ?)?\\$).+");
 
   private Units() {}
 
@@ -32,11 +35,20 @@ public final class Units {
     };
   }
 
+  /** The unit of a cell such as USD/day, which can be nothing else under any heading. */
+  static Optional<Forward.Unit> priceIn(String cell) {
+    try {
+      return IN_DOLLARS.test(cell) ? Optional.of(read(cell)) : Optional.empty();
+    } catch (SheetException somethingElse) {
+      return Optional.empty();
+    }
+  }
+
   /** Throws a {@link SheetException} if a cell gives another unit. */
-  public static void check(Row row, Forward.Unit unit) {
+  static void check(Row row, Forward.Unit unit) {
     row.mustFit(
         Term.UNIT,
         () -> "priced by the " + unit.name().toLowerCase(Locale.ROOT),
-        text -> NO_UNIT.test(Wording.words(text)) || read(text) == unit);
+        (_, text) -> NO_UNIT.test(Wording.words(text)) || read(text) == unit);
   }
 }

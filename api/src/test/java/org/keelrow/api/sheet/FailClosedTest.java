@@ -97,7 +97,7 @@ class FailClosedTest {
         "Annual hedge",
         "3fa9dead01-7cad4"
       })
-  void anOrdinaryRemarkOrTitleNeedsNoOption(String text) {
+  void anOrdinaryRemarkOrTitleRaisesNoDoubt(String text) {
     assertThat(rows(text + "\nid,price,note\nT1,5," + text).getFirst().text("id")).isEqualTo("T1");
   }
 
@@ -223,8 +223,9 @@ class FailClosedTest {
   void aSizeIsComparedInItsStatedUnit(String heading, String other, String same) {
     var position = new Position(true, Forward.Unit.TONNE, List.of(30L));
     String start = "id,price," + heading + "\nT1,5,";
-    position.check(rows(start + same).getFirst());
-    assertThatThrownBy(() -> position.check(rows(start + other).getFirst()))
+    var meaning = Meaning.ofTrade("C5", "bob", null, position);
+    rows(start + same).getFirst().mustMean(meaning);
+    assertThatThrownBy(() -> rows(start + other).getFirst().mustMean(meaning))
         .hasMessageContaining("does not fit");
   }
 
@@ -239,7 +240,12 @@ class FailClosedTest {
   void aLineOfTotalsIsACaption(String end) {
     byte[] file = ("id,price\nT1,5\n" + end).getBytes(UTF_8);
     assertBad(
-        Sheet.read(file, LAYOUT, Notation.UNSTATED, row -> row.optional("id").startsWith("Total"))
+        Sheet.read(
+                file,
+                LAYOUT,
+                Notation.UNSTATED,
+                row -> row.optional("id").startsWith("Total"),
+                new Reading())
             .getFirst(),
         "EUR");
   }
@@ -311,14 +317,15 @@ class FailClosedTest {
                     ("id,price,cancelled\nT1,5,0\n" + end).getBytes(UTF_8),
                     LAYOUT,
                     Notation.UNSTATED,
-                    row -> row.optional("id").startsWith("Total"))
+                    row -> row.optional("id").startsWith("Total"),
+                    new Reading())
                 .getFirst();
     assertBad(above.apply("Total (EUR),9,1"), "EUR");
     assertThat(above.apply("Total-7,,cancelled").text("id")).isEqualTo("T1");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"price,ref", "Preis,Nummer"})
+  @ValueSource(strings = {"price,ref", "Preis,Nummer", "Nummer 1,Preis 1"})
   void aSecondHeaderIsOneWhateverItCallsItsColumns(String header) {
     assertBad(rows("id,price\n1,5\n" + header + "\n6,2").getLast(), "another header, on line 3");
   }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -15,7 +17,11 @@ import org.keelrow.api.v1.Forward;
 class GuardsTest {
   private static List<Row> rows(Kind kind, String text) {
     var layout = new Layout(kind, List.of("id", "price"), List.of(), List.of("price"));
-    return Sheet.read(text.getBytes(UTF_8), layout, Notation.UNSTATED);
+    var vessels = new Accepted(Set.of(), Set.of(), Set.of("size=capesize"));
+    return Sheet.read(
+        text.getBytes(UTF_8),
+        layout,
+        new Notation(Optional.empty(), Optional.empty(), Optional.empty(), vessels));
   }
 
   private static Row row(Kind kind, String heading, String cell) {
@@ -45,7 +51,6 @@ class GuardsTest {
     "Comment,Cancelled by broker,Replaces T0",
     "'note,note','a,void','a,b'",
     "Action type,TERM,NEWT",
-    "TradeReportTransType,1,0",
     "Last Transaction,C,N",
     "Transaction Type,Novation,New trade",
     "currency,EUR,USD",
@@ -83,8 +88,8 @@ class GuardsTest {
 
   @Test
   void onlyAPriceMayBeSettled() {
-    assertThat(row(Kind.INSTRUCTIONS, "status", "Settled").text("id")).isEqualTo("T1");
-    assertThatThrownBy(() -> row(Kind.TRADES, "status", "Settled").text("id"))
+    row(Kind.INSTRUCTIONS, "status", "Settled").mustMean(Meaning.NO_TERMS);
+    assertThatThrownBy(() -> row(Kind.TRADES, "status", "Settled").mustMean(Meaning.NO_TERMS))
         .hasMessageContaining("Settled");
   }
 
@@ -111,8 +116,9 @@ class GuardsTest {
   void aCellThatStatesAnotherSideUnitOrSizeRefusesTheRow(
       String heading, String other, String same) {
     var position = new Position(true, Forward.Unit.TONNE, List.of(100L));
-    position.check(row(Kind.INSTRUCTIONS, heading, same));
-    assertThatThrownBy(() -> position.check(row(Kind.INSTRUCTIONS, heading, other)))
+    var meaning = Meaning.ofTrade("C5", "bob", null, position);
+    row(Kind.INSTRUCTIONS, heading, same).mustMean(meaning);
+    assertThatThrownBy(() -> row(Kind.INSTRUCTIONS, heading, other).mustMean(meaning))
         .hasMessageContaining("'" + other + "'");
   }
 
@@ -142,7 +148,7 @@ class GuardsTest {
         rows(Kind.TRADES, "id,price,book\n1,5,a\nprice,id,book\n2,6,a\nID,Price,Book\n3,7,a\n");
     assertThat(rows.get(0).text("id")).isEqualTo("1");
     assertThatThrownBy(() -> rows.get(2).text("id")).hasMessageContainingAll("line 4", "line 3");
-    assertThat(rows.get(4).text("id")).isEqualTo("3");
+    assertThat(rows.get(3).text("id")).isEqualTo("3");
   }
 
   @ParameterizedTest

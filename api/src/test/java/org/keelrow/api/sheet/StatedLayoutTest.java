@@ -3,6 +3,7 @@ package org.keelrow.api.sheet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.keelrow.api.sheet.Meaning.NO_TERMS;
 
 import java.time.LocalDate;
 import java.time.ZoneId;
@@ -46,6 +47,8 @@ class StatedLayoutTest {
     "2026-05-31 11:00 PM UTC,Europe/London",
     "2026-05-31T19:00-04:00,Europe/London",
     "2026-05-31T12:00:00Z,Pacific/Auckland",
+    "2026-06-01T13:00:00Z,UTC",
+    "2026-06-02T00:00:30Z,America/New_York",
     "2026-06-02T01:30:00Z,America/New_York"
   })
   void anInstantWhoseDayDependsOnTheZoneNeedsThatZone(String cell, ZoneId zone) {
@@ -61,7 +64,6 @@ class StatedLayoutTest {
         "2026-06-01T00:00:00+01:00",
         "2026-06-01 23:00",
         "2026-06-01 11:00:00 PM",
-        "2026-06-01T13:00:00Z",
         "Mon 01 Jun 2026",
         "Monday, June 1, 2026"
       })
@@ -69,20 +71,32 @@ class StatedLayoutTest {
     assertThat(date(cell, Optional.empty())).isEqualTo("2026-06-01");
   }
 
+  @Test
+  void aMidnightThatIsAnotherDayInTheStatedZoneIsAnInstantOnlyAmongOthers() {
+    Optional<ZoneId> zone = Optional.of(ZoneId.of("America/New_York"));
+    assertThatThrownBy(() -> date("2025-12-17T00:00:00Z", zone))
+        .hasMessageContainingAll("2025-12-17 as a date", "2025-12-16 as a time");
+    assertThat(date("2025-12-17T00:00:00Z\"\nT2,5,\"2025-12-17T23:58:00Z", zone))
+        .isEqualTo("2025-12-16");
+    assertThat(date("2025-12-17T00:00:00-05:00", zone)).isEqualTo("2025-12-17");
+  }
+
   @ParameterizedTest
   @CsvSource({
     "Trade Type,Block,trade_type=block",
     "Product Type,Commodity Swap,product_type=commodity swap",
+    "TradeReportTransType,1,tradereporttranstype=1",
     "Status,Unmatched,status=unmatched",
     "Ccy,USD/day,ccy=usd day"
   })
   void anUnknownWordIsLetInByTheOptionThatItsRefusalGives(
       String heading, String cell, String word) {
-    assertThatThrownBy(() -> row(heading, cell).text("id"))
+    assertThatThrownBy(() -> row(heading, cell).mustMean(NO_TERMS))
         .hasMessageContaining("--accept-word '" + word + "'");
-    assertThat(row(heading, cell, word).text("id")).isEqualTo("T1");
-    assertThat(row(heading, cell, heading + "=" + cell).text("id")).isEqualTo("T1");
-    assertThatThrownBy(() -> row(heading, "Other", word).text("id")).hasMessageContaining("Other");
+    row(heading, cell, word).mustMean(NO_TERMS);
+    row(heading, cell, heading + "=" + cell).mustMean(NO_TERMS);
+    assertThatThrownBy(() -> row(heading, "Other", word, heading + "=*").mustMean(NO_TERMS))
+        .hasMessageContaining("Other");
   }
 
   @ParameterizedTest
@@ -111,7 +125,7 @@ class StatedLayoutTest {
   @ParameterizedTest
   @CsvSource({"deleted,f", "active,t", "Strike,NULL", "Premium,$0.00"})
   void aDatabasesNoAndNothingNeedNoOption(String heading, String cell) {
-    assertThat(row(heading, cell).text("id")).isEqualTo("T1");
+    row(heading, cell).mustMean(NO_TERMS);
     assertThat(row(heading, cell).isCancelled()).isFalse();
   }
 }

@@ -116,15 +116,24 @@ public final class BlotterCommands {
     BlotterReceipt receipt =
         dryRun
             ? send.apply(session.calls())
-            : session.change(send, BlotterReceipt::getSaved, CHECK);
+            : session.change(send, read -> read.getSaved() && read.getBad() == 0, CHECK);
+    boolean skipped = receipt.getSaved() && receipt.getBad() > 0;
+    if (skipped) {
+      session.screen().effects().partlyDone("Any other rows are in the blotter.");
+    }
     session.print(receipt, screen -> show(receipt, screen));
+    String bad = Words.count(receipt.getBad(), "bad row");
+    String proposal = SheetFile.proposal(receipt.getProposedWordsList());
     if (receipt.getBad() > 0 && !skipBadRows) {
       throw Failure.refused(
-          "Nothing was entered. Correct the %s, or add --skip-bad-rows."
-              .formatted(Words.count(receipt.getBad(), "bad row")));
+          "Nothing was entered. Correct the %s, or add --skip-bad-rows.%s"
+              .formatted(bad, proposal));
     }
     if (receipt.getSaved() && !session.json()) {
       follow(session, patience);
+    }
+    if (skipped) {
+      throw Failure.refused("Skipped: %s.%s".formatted(bad, proposal));
     }
   }
 
@@ -190,6 +199,7 @@ public final class BlotterCommands {
     if (receipt.getRowsCount() > 0) {
       screen.show(asRead(receipt.getRowsList()));
     }
+    SheetFile.tellIgnored(receipt.getIgnoredList(), screen::note);
     receipt.getProblemsList().forEach(problem -> screen.note(problem.getDetail()));
     screen.say(
         "%s: %s new, %s amended, %s unchanged, %s%s bad."

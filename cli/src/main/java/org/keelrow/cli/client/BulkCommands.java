@@ -2,7 +2,6 @@ package org.keelrow.cli.client;
 
 import static org.keelrow.cli.client.ContractText.label;
 
-import com.google.common.collect.Iterables;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.keelrow.api.sheet.Layout;
+import org.keelrow.api.sheet.Meaning;
 import org.keelrow.api.sheet.SheetException;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.ContractAsk;
@@ -150,7 +150,9 @@ public final class BulkCommands {
     new SheetFile(file, ASKS, written.notation())
         .read(
             Order.NOTHING_SENT,
+            order.session().screen()::note,
             row -> {
+              row.mustMean(Meaning.NO_TERMS);
               String contract = row.read("contract", BulkCommands::wholeId);
               long ask = row.read("ask", BulkCommands::askId);
               var decide =
@@ -224,10 +226,10 @@ public final class BulkCommands {
         name -> forward(named.getOrDefault(Labels.key(name), List.of()));
     // Marks are too many to keep. A repeat of one whose name has become unclear sends nothing.
     return file.read(
-        Iterables.concat(named.values()),
         file.byMonth()
             ? now
-            : name -> now.apply(order.chooseId("contract " + name, () -> now.apply(name).getId())));
+            : name -> now.apply(order.chooseId("contract " + name, () -> now.apply(name).getId())),
+        session.screen()::note);
   }
 
   private static Contract forward(List<Contract> found) {

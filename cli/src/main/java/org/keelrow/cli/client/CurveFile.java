@@ -1,20 +1,21 @@
 package org.keelrow.cli.client;
 
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
+import static java.util.stream.Collectors.toSet;
+
 import java.nio.file.Path;
 import java.time.LocalDate;
-import java.time.Month;
-import java.time.YearMonth;
 import java.time.ZoneOffset;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.keelrow.api.sheet.Dates;
 import org.keelrow.api.sheet.Layout;
+import org.keelrow.api.sheet.Meaning;
 import org.keelrow.api.sheet.Notation;
 import org.keelrow.api.sheet.Period;
 import org.keelrow.api.sheet.Row;
@@ -25,6 +26,7 @@ import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.PostCurve;
 import org.keelrow.cli.text.Dollars;
 import org.keelrow.cli.text.Failure;
+import org.keelrow.cli.text.Words;
 import org.keelrow.protocol.rules.IndexNames;
 
 /** One day's forward prices, as an exchange lists them: a row for each index and period. */
@@ -38,20 +40,19 @@ final class CurveFile {
       List.of("settlement_price", "settle_price", "settlement", "settle", "price", "value");
   private static final List<String> DATES = List.of("date", "trade_date", "business_date");
 
-  /** A month's last trading day is no earlier than this, even in December. */
-  private static final int LATE_IN_A_MONTH = 20;
+  /** A title may say when its file was made, which can be after the curve's day. */
+  private static final Pattern MADE = Pattern.compile("(?i)export|generat|print|creat|download");
+
+  private static final Pattern COMPACT_DATE = Pattern.compile("20\\d\\d[01]\\d[0-3]\\d");
+  private static final Pattern NOT_OF_A_NAME = Pattern.compile("\\([^()]*\\)|[^\\p{L}\\p{N}]");
 
   private final String index;
   private final String month;
   private final String price;
   private final Optional<Forward.Unit> usualUnit;
   private final Map<List<String>, CurvePrice> prices = new LinkedHashMap<>();
-
-  /** The other cells of rows for months that begin no quarter. None of them can mean a quarter. */
-  private final Set<Row.Cell> ofMonths = new HashSet<>();
-
-  private final SetMultimap<String, String> byColumn = HashMultimap.create();
   private Optional<LocalDate> date;
+  private boolean dated;
 
   private CurveFile(List<String> columns, Optional<Forward.Unit> unit, Optional<LocalDate> date) {
     index = columns.get(0);
@@ -65,26 +66,30 @@ final class CurveFile {
    * The whole curve, or a failure that names the rows at fault.
    *
    * @param only the indexes to take, or none for all
+   * @param notes is told what was ignored
    */
   static PostCurve.Builder read(
       Path file,
       Notation notation,
       Optional<Forward.Unit> unit,
       Optional<LocalDate> date,
-      Set<String> only) {
+      Set<String> only,
+      Consumer<String> notes) {
     List<String> columns =
         SheetFile.parse(file, bytes -> Sheet.headings(bytes, List.of(INDEX, MONTH, PRICE)));
     CurveFile curve = new CurveFile(columns, unit, date);
     List<String> optional = Stream.concat(Stream.of("unit"), DATES.stream()).toList();
     Layout layout = new Layout(Layout.Kind.INSTRUCTIONS, columns, optional, List.of(curve.price));
     SheetFile sheet = new SheetFile(file, layout, notation);
-    sheet.rows().forEach(curve::survey);
     sheet.read(
         "Nothing was posted.",
+        notes,
         row -> {
-          String named = row.optional(curve.index);
-          if (only.isEmpty() || only.stream().anyMatch(one -> IndexNames.match(one, named))) {
+          if (only.isEmpty()
+              || only.stream().anyMatch(one -> IndexNames.match(one, row.optional(curve.index)))) {
             curve.add(row);
+          } else {
+            curve.leaveOut(row, only);
           }
         });
     for (String wanted : only) {
@@ -99,15 +104,17 @@ final class CurveFile {
     LocalDate day =
         curve.date.orElseThrow(
             () -> Failure.usage("The file has no date. Add a date column, or give --date."));
+    if (!curve.dated) {
+      sheet.reading().titles().forEach((line, title) -> checkTitle(line, title, day));
+    }
     return PostCurve.newBuilder().setDate(day.toString()).addAllPrices(curve.prices.values());
   }
 
   private void add(Row row) {
     DATES.stream().filter(name -> !row.optional(name).isEmpty()).forEach(name -> date(row, name));
-    Period period = row.read(month, Period::read);
-    row.mustNotName(() -> "the price for " + period, period::isPlainlyNot);
-    row.unknownCells().forEach(cell -> check(row, cell, period));
-    Forward.Unit unit = FixingsFile.unitOf(row, usualUnit);
+    Period period = row.period(month);
+    Forward.Unit unit = unitOf(row);
+    row.mustMean(Meaning.ofCurvePrice(row.text(index), period, date.orElse(null), unit));
     CurvePrice quote =
         CurvePrice.newBuilder()
             .setIndex(row.text(index))
@@ -124,67 +131,53 @@ final class CurveFile {
     }
   }
 
-  private void survey(Row row) {
-    row.unknownCells().forEach(cell -> byColumn.put(cell.column(), cell.text()));
-    try {
-      if (!beginsAQuarter(row.read(month, Period::read))) {
-        ofMonths.addAll(row.unknownCells());
-      }
-    } catch (SheetException namedLater) {
-      // A bad row shows nothing.
+  /** Only a line that is plainly a price of another index is left out. */
+  private void leaveOut(Row row, Set<String> wanted) {
+    Set<String> keys = wanted.stream().map(CurveFile::roughly).collect(toSet());
+    if (row.isPlainlyARow()
+        && !roughly(row.optional(index)).isEmpty()
+        && row.holdsOnly(cell -> !keys.contains(roughly(cell)))) {
+      row.leaveOut("other indexes", index);
+      return;
+    }
+    throw new SheetException(
+        "line %d, %s: %s is not a wanted index, and the line is not plainly a price of another; correct or delete it"
+            .formatted(row.line(), index, Row.quoted(row.text(index))));
+  }
+
+  /** Without a footnote's mark, or a word in brackets. */
+  private static String roughly(String name) {
+    return NOT_OF_A_NAME.matcher(IndexNames.key(name)).replaceAll("");
+  }
+
+  private static void checkTitle(long line, String title, LocalDate day) {
+    List<LocalDate> dates = Dates.within(title);
+    boolean madeLater = MADE.matcher(title).find() && dates.stream().anyMatch(day::isBefore);
+    if (!dates.isEmpty() && !dates.contains(day) && !madeLater) {
+      throw Failure.refused(
+          "Nothing was posted. Line %d, %s, has another date than the curve's, %s. Correct --date, or give --accept-line %d."
+              .formatted(line, Words.plain(Row.quoted(title)), day, line));
     }
   }
 
-  /** Some files give a quarter or a year as its first month, with its length or end beside it. */
-  private void check(Row row, Row.Cell cell, Period period) {
-    List<LocalDate> dates = row.possibleDates(cell.text());
-    if (!dates.isEmpty()) {
-      if (date.isPresent()
-          && dates.stream()
-              .noneMatch(day -> fits(day, period, byColumn.get(cell.column()).size() > 1))) {
-        throw doubt(
-            row,
-            cell,
-            "is not the curve's date, %s, nor the start or end of %s; correct the date or the period"
-                .formatted(date.orElseThrow(), period));
-      }
-    } else if (period.months() == 1
-        && beginsAQuarter(period)
-        && (MONTH.contains(cell.column()) || cell.text().chars().anyMatch(Character::isLetter))
-        && Period.plainlyIn(cell.text()).isEmpty()
-        && !ofMonths.contains(cell)) {
-      throw doubt(
-          row,
-          cell,
-          "may mean that the price is for more than %s; write a longer period as %s or %s"
-              .formatted(period, new Period(period.first(), 3), new Period(period.first(), 12)));
-    }
-  }
-
-  /** An earlier date that every row has is more likely that of an old file than a period's. */
-  private boolean fits(LocalDate day, Period period, boolean varies) {
-    boolean bounds =
-        day.equals(period.first().atDay(1))
-            || (YearMonth.from(day).equals(period.all().getLast())
-                && day.getDayOfMonth() >= LATE_IN_A_MONTH);
-    return day.equals(date.orElseThrow())
-        || (bounds && (varies || day.isAfter(date.orElseThrow())));
-  }
-
-  private static boolean beginsAQuarter(Period period) {
-    Month first = period.first().getMonth();
-    return first == first.firstMonthOfQuarter();
-  }
-
-  private static SheetException doubt(Row row, Row.Cell cell, String complaint) {
-    return new SheetException(
-        "line %d, %s: %s %s, or if that column is about something else give --accept-column '%s'"
-            .formatted(
-                row.line(), cell.column(), Row.quoted(cell.text()), complaint, cell.column()));
+  private Forward.Unit unitOf(Row row) {
+    Optional<Forward.Unit> headed = row.read(price, _ -> Sheet.unitIn(price));
+    Forward.Unit unit = FixingsFile.unitOf(row, usualUnit.or(() -> headed));
+    return row.read(
+        price,
+        text -> {
+          if (!headed.orElse(unit).equals(unit)) {
+            throw new SheetException("has another unit in its heading than its row has");
+          } else if (COMPACT_DATE.matcher(text).matches() && !Dates.within(text).isEmpty()) {
+            throw new SheetException("looks like a date; give that column another heading");
+          }
+          return unit;
+        });
   }
 
   private void date(Row row, String column) {
     LocalDate stated = row.date(column, LocalDate.now(ZoneOffset.UTC));
+    dated = true;
     date = date.or(() -> Optional.of(stated));
     if (!date.orElseThrow().equals(stated)) {
       throw new SheetException(

@@ -60,8 +60,9 @@ public final class FixingCommands {
     if (!dryRun) {
       order.resume();
     }
-    List<IndexValue> values = FixingsFile.read(file, written.notation(), unit);
     Session session = order.session();
+    List<IndexValue> values =
+        FixingsFile.read(file, written.notation(), unit, session.screen()::note);
     if (dryRun) {
       Table table = Table.of("index", "date", "unit", ">value of a lot");
       values.forEach(
@@ -194,9 +195,10 @@ public final class FixingCommands {
     if (!dryRun) {
       order.resume();
     }
-    PostCurve.Builder curve =
-        CurveFile.read(file, written.notation(), unit, date, only == null ? Set.of() : only);
     Session session = order.session();
+    Set<String> wanted = only == null ? Set.of() : only;
+    PostCurve.Builder curve =
+        CurveFile.read(file, written.notation(), unit, date, wanted, session.screen()::note);
     if (dryRun) {
       Table table = Table.of("index", "month", ">price", "for one", "of");
       curve.getPricesList().forEach(price -> addPrice(table, price, curve.getDate()));

@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.toList;
 
 import java.nio.file.Path;
 import java.time.LocalDate;
-import java.time.YearMonth;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -13,13 +12,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import org.keelrow.api.sheet.Dates;
+import java.util.function.Consumer;
 import org.keelrow.api.sheet.Layout;
+import org.keelrow.api.sheet.Meaning;
 import org.keelrow.api.sheet.Notation;
-import org.keelrow.api.sheet.Period;
 import org.keelrow.api.sheet.Row;
 import org.keelrow.api.sheet.SheetException;
-import org.keelrow.api.sheet.Term;
 import org.keelrow.api.sheet.Units;
 import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.IndexValue;
@@ -41,11 +39,13 @@ final class FixingsFile {
   private FixingsFile() {}
 
   /** All of its values, or a failure that names the rows at fault. */
-  static List<IndexValue> read(Path file, Notation notation, Optional<Forward.Unit> usualUnit) {
+  static List<IndexValue> read(
+      Path file, Notation notation, Optional<Forward.Unit> usualUnit, Consumer<String> notes) {
     Map<List<String>, IndexValue> values = new LinkedHashMap<>();
     new SheetFile(file, LAYOUT, notation)
         .read(
             "Nothing was posted.",
+            notes,
             row -> {
               IndexValue value = value(row, usualUnit);
               IndexValue earlier =
@@ -82,25 +82,14 @@ final class FixingsFile {
 
   private static IndexValue value(Row row, Optional<Forward.Unit> usualUnit) {
     LocalDate date = row.date("date", LocalDate.now(ZoneOffset.UTC));
-    // A forward curve has a price for each later month, and none of them is the date's value.
-    row.mustFit(
-        Term.MONTH,
-        () -> "the index's value on " + date,
-        text ->
-            Dates.bareMonth(text)
-                .map(date.getMonth()::equals)
-                .orElseGet(() -> Period.read(text).all().contains(YearMonth.from(date))));
-    row.mustNotName(
-        () -> "the index's value on " + date,
-        text ->
-            Period.plainlyIn(text).stream()
-                .anyMatch(named -> !named.all().contains(YearMonth.from(date))));
-    IndexValue.Builder value =
-        IndexValue.newBuilder().setIndex(row.text("index")).setDate(date.toString());
+    String index = row.text("index");
+    IndexValue.Builder value = IndexValue.newBuilder().setIndex(index).setDate(date.toString());
     if (row.text("value").equalsIgnoreCase("holiday")) {
+      row.mustMean(Meaning.ofFixing(index, date, null));
       return value.setHoliday(true).build();
     }
     Forward.Unit unit = unitOf(row, usualUnit);
+    row.mustMean(Meaning.ofFixing(index, date, unit));
     return value.setUnit(unit).setValue(row.cents("value", Dollars.unitsPerLot(unit))).build();
   }
 
@@ -112,9 +101,6 @@ final class FixingsFile {
               + row.line()
               + " has no unit. Add a unit column, or give --unit day, tonne or container.");
     }
-    Forward.Unit unit =
-        row.optional("unit").isEmpty() ? usualUnit.orElseThrow() : row.read("unit", Units::read);
-    Units.check(row, unit);
-    return unit;
+    return row.optional("unit").isEmpty() ? usualUnit.orElseThrow() : row.read("unit", Units::read);
   }
 }

@@ -25,20 +25,21 @@ final class NotationOptions {
       names = "--accept-line",
       paramLabel = "LINE",
       split = ",",
-      description = "A line whose title, caption or remarks raised a doubt, and are harmless")
+      description = "A line whose title, caption or remarks stopped a row, and are harmless")
   private Set<Long> lines = new HashSet<>();
 
   @Option(
       names = "--accept-column",
       paramLabel = "HEADING",
-      description = "A column whose remarks are all harmless, whatever they say")
+      description =
+          "A column that is about something else, even if it says cancelled or names another month")
   private Set<String> columns = new HashSet<>();
 
   @Option(
       names = "--accept-word",
       paramLabel = "HEADING=WORD",
       description =
-          "A status, type or other cell that the reader does not know, and that suits a live dollar forward")
+          "A cell that the reader does not understand, and that changes nothing. HEADING=* is for free text")
   private Set<String> words = new HashSet<>();
 
   @Option(

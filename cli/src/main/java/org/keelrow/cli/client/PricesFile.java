@@ -4,25 +4,22 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
-import org.keelrow.api.sheet.Dates;
 import org.keelrow.api.sheet.Layout;
 import org.keelrow.api.sheet.Lots;
+import org.keelrow.api.sheet.Meaning;
 import org.keelrow.api.sheet.Notation;
 import org.keelrow.api.sheet.Period;
 import org.keelrow.api.sheet.Position;
 import org.keelrow.api.sheet.Row;
 import org.keelrow.api.sheet.SheetException;
-import org.keelrow.api.sheet.Term;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.ForwardPosition;
 import org.keelrow.cli.text.Dollars;
-import org.keelrow.protocol.rules.IndexNames;
-import org.keelrow.protocol.rules.Labels;
 
 /**
  * A CSV with a price for each of some forwards. Whatever else a row says must fit its contract.
@@ -41,30 +38,21 @@ record PricesFile(Path file, Notation notation, boolean byMonth) {
   record Priced(Contract contract, String month, long price) {}
 
   /** All of its rows, or a failure that names those at fault. */
-  List<Priced> read(Iterable<Contract> book, Function<String, Contract> named) {
-    Set<String> indexes = new HashSet<>();
-    Set<String> peers = new HashSet<>();
-    for (Contract contract : book) {
-      if (contract.getTerms().hasForward()) {
-        indexes.add(keyOf(contract.getTerms().getForward().getIndex()));
-        peers.add(keyOf(ContractText.peer(contract)));
-      }
-    }
+  List<Priced> read(Function<String, Contract> named, Consumer<String> notes) {
     List<Priced> prices = new ArrayList<>();
     SetMultimap<String, String> listed = HashMultimap.create();
     new SheetFile(file, LAYOUT, notation)
         .read(
             Order.NOTHING_SENT,
+            notes,
             row -> {
               Contract contract = row.read("contract", named);
               Forward terms = contract.getTerms().getForward();
               String month =
                   StripText.isStrip(contract) && !row.optional("month").isEmpty()
-                      ? row.read("month", text -> monthOf(terms, text))
+                      ? monthOf(terms, row)
                       : "";
-              checkTerms(row, contract, month);
-              mustNotNameAnother(row, "on", terms.getIndex(), indexes);
-              mustNotNameAnother(row, "with", ContractText.peer(contract), peers);
+              row.mustMean(meaning(contract, month));
               row.read("contract", _ -> once(month, listed.get(contract.getId())));
               long cents = row.cents("price", Dollars.unitsPerLot(terms.getUnit()));
               prices.add(
@@ -74,43 +62,17 @@ record PricesFile(Path file, Notation notation, boolean byMonth) {
     return prices;
   }
 
-  private static void checkTerms(Row row, Contract contract, String month) {
+  private static Meaning meaning(Contract contract, String month) {
     Forward terms = contract.getTerms().getForward();
     String period = month.isEmpty() ? terms.getMonth() : month;
-    String peer = ContractText.peer(contract);
-    row.mustFit(Term.MONTH, () -> "for " + period, text -> names(text, Period.read(period)));
-    row.mustNotName(
-        () -> "for " + period,
-        text ->
-            period.isEmpty()
-                ? !Period.plainlyIn(text).isEmpty()
-                : Period.read(period).isPlainlyNot(text));
-    row.mustFit(
-        Term.INDEX,
-        () -> "on " + terms.getIndex(),
-        text -> IndexNames.match(Labels.key(text), Labels.key(terms.getIndex())));
-    row.mustFit(Term.COUNTERPARTY, () -> "with " + peer, peer::equalsIgnoreCase);
-    // A settled contract no longer says how many lots it had, and its row may be a repeat.
-    if (!contract.getState().getSettled()) {
-      new Position(ContractText.isBuyer(contract), terms.getUnit(), lots(contract, month))
-          .check(row);
-    }
-  }
-
-  private static void mustNotNameAnother(Row row, String relation, String own, Set<String> known) {
-    row.mustNotName(
-        () -> relation + " " + own,
-        cell -> known.contains(keyOf(cell)) && !keyOf(cell).equals(keyOf(own)));
-  }
-
-  private static String keyOf(String name) {
-    return IndexNames.key(Labels.key(name));
-  }
-
-  private static boolean names(String cell, Period period) {
-    return Dates.bareMonth(cell)
-        .map(month -> period.months() == 1 && period.first().getMonth() == month)
-        .orElseGet(() -> Period.read(cell).equals(period));
+    return Meaning.ofTrade(
+        terms.getIndex(),
+        ContractText.peer(contract),
+        period.isEmpty() ? null : Period.read(period),
+        // A settled contract no longer says how many lots it had, and its row may be a repeat.
+        contract.getState().getSettled()
+            ? null
+            : new Position(ContractText.isBuyer(contract), terms.getUnit(), lots(contract, month)));
   }
 
   /** The lots that are left in all, and in each month if the months are alike. */
@@ -125,9 +87,12 @@ record PricesFile(Path file, Notation notation, boolean byMonth) {
   }
 
   /** Empty if the cell names the strip's whole period. */
-  private String monthOf(Forward strip, String cell) {
-    Period whole = Period.read(strip.getMonth());
-    Period named = Period.read(cell);
+  private String monthOf(Forward strip, Row row) {
+    Period named = row.period("month");
+    return row.read("month", _ -> partOf(Period.read(strip.getMonth()), named));
+  }
+
+  private String partOf(Period whole, Period named) {
     if (named.equals(whole)) {
       return "";
     } else if (!byMonth) {

@@ -53,8 +53,14 @@ class PricesFileTest {
     "counterparty,Shipowner,miller"
   })
   void aRowMustFitItsContract(String column, String fitting, String other) throws IOException {
-    assertThat(prices(column, fitting)).map(PricesFile.Priced::price).containsExactly(1900_00L);
-    assertThatThrownBy(() -> prices(column, other))
+    // What is known to differ stops its row even where all unknown text is accepted.
+    String[] freeText = {
+      "--accept-word=description=*", "--accept-word=note=*", "--accept-word=maturity=*"
+    };
+    assertThat(prices(column, fitting, freeText))
+        .map(PricesFile.Priced::price)
+        .containsExactly(1900_00L);
+    assertThatThrownBy(() -> prices(column, other, freeText))
         .hasMessageContainingAll("Nothing was sent", "line 2", other);
   }
 
@@ -68,6 +74,8 @@ class PricesFileTest {
     "expiry_month,Dec 2025,Apr 2035",
     "Month,December,Jan",
     "Description,Boxes Q4-25,Boxes Jan-26",
+    "route,Boxes,P5TC",
+    "comment,checked,provisional",
     "Type,Time Charter,Forecast"
   })
   void aFixingMustBeTheDollarValueOfItsDate(String column, String fitting, String other)
@@ -103,6 +111,21 @@ class PricesFileTest {
   }
 
   @Test
+  void theOptionsThatARefusalProposesLetItsFileIn() throws IOException {
+    assertThatThrownBy(() -> prices("Order Type,Ticket,Note", "Limit,A-17,as discussed"))
+        .hasMessageContaining(
+            "--accept-word 'order_type=limit' --accept-word 'ticket=*' --accept-word 'note=as discussed' --save-layout");
+    assertThat(
+            prices(
+                "Order Type,Ticket,Note",
+                "Limit,A-18,as discussed",
+                "--accept-word=order_type=limit",
+                "--accept-word=ticket=*",
+                "--accept-word=note=as discussed"))
+        .hasSize(1);
+  }
+
+  @Test
   void savingALayoutReplacesNoOtherFile() {
     Path export = folder.resolve("file.csv");
     assertThatThrownBy(() -> prices("note", "a", "--save-layout", export.toString()))
@@ -122,17 +145,16 @@ class PricesFileTest {
         .setMonth("2035-03")
         .setLots(100);
     Path file = write("contract,price,%s\nT1,1900,%s\n".formatted(column, cell));
-    Contract.Builder other = contract.clone();
-    other.getSecondBuilder().setName("miller");
-    other.getTermsBuilder().getForwardBuilder().setIndex("P5TC");
     Notation notation = CommandLine.populateCommand(new NotationOptions(), options).notation();
-    return new PricesFile(file, notation, false)
-        .read(List.of(contract.build(), other.build()), _ -> contract.build());
+    return new PricesFile(file, notation, false).read(_ -> contract.build(), _ -> {});
   }
 
   private List<IndexValue> fixings(String column, String cell) throws IOException {
     Path file = write("index,date,value,%s\nBOXES,2025-12-01,2410.50,%s\n".formatted(column, cell));
-    return FixingsFile.read(file, Notation.UNSTATED, Optional.of(Forward.Unit.CONTAINER));
+    Notation notation =
+        CommandLine.populateCommand(new NotationOptions(), "--accept-word=description=*")
+            .notation();
+    return FixingsFile.read(file, notation, Optional.of(Forward.Unit.CONTAINER), _ -> {});
   }
 
   private Path write(String text) throws IOException {

@@ -9,14 +9,15 @@ import java.util.Optional;
 import org.keelrow.api.sheet.Accepted;
 import org.keelrow.api.sheet.Layout;
 import org.keelrow.api.sheet.Lots;
+import org.keelrow.api.sheet.Meaning;
 import org.keelrow.api.sheet.Notation;
 import org.keelrow.api.sheet.Numbers;
 import org.keelrow.api.sheet.Period;
 import org.keelrow.api.sheet.Position;
+import org.keelrow.api.sheet.Reading;
 import org.keelrow.api.sheet.Row;
 import org.keelrow.api.sheet.Sheet;
 import org.keelrow.api.sheet.SheetException;
-import org.keelrow.api.sheet.Term;
 import org.keelrow.api.sheet.Units;
 import org.keelrow.api.v1.BlotterRow.State;
 import org.keelrow.api.v1.BlotterUpload;
@@ -61,7 +62,7 @@ record TradeFile(int account, Names names, BlotterUpload upload) {
   private static final List<String> NAMING =
       List.of("trade_id", "counterparty", "side", "index", "month", "unit");
 
-  List<Row> rows() {
+  List<Row> rows(Reading reading) {
     names.optional("publisher", upload.getPublisher());
     Optional<Numbers.Mark> mark =
         switch (upload.getDecimalMark()) {
@@ -80,7 +81,8 @@ record TradeFile(int account, Names names, BlotterUpload upload) {
           upload.getCsv().toByteArray(),
           LAYOUT,
           new Notation(mark, Optional.empty(), Optional.empty(), accepted),
-          TradeFile::looksLikeATotal);
+          TradeFile::looksLikeATotal,
+          reading);
     } catch (SheetException e) {
       throw ApiError.invalid(String.valueOf(e.getMessage()));
     }
@@ -88,7 +90,7 @@ record TradeFile(int account, Names names, BlotterUpload upload) {
 
   /** Throws a {@link SheetException} that names the line. */
   TradeNote read(Row row) {
-    Period period = row.read("month", Period::read);
+    Period period = row.period("month");
     String id = row.read("trade_id", TradeFile::id);
     try {
       return new TradeNote(
@@ -113,8 +115,16 @@ record TradeFile(int account, Names names, BlotterUpload upload) {
   /** A line of sums has only figures and perhaps a label, where a trade has its names. */
   static boolean looksLikeATotal(Row row) {
     return NAMING.stream()
-        .map(row::optional)
-        .allMatch(cell -> cell.isEmpty() || Sheet.saysTotal(cell));
+            .map(row::optional)
+            .allMatch(cell -> cell.isEmpty() || Sheet.saysTotal(cell))
+        && (row.holdsOnly(Sheet::isFigureOrDate) || !row.holdsOnly(cell -> !Sheet.saysTotal(cell)));
+  }
+
+  /** A file that has no column for a label says nothing of it, so the saved one stays. */
+  static TradeNote keepingLabels(Row row, TradeNote written, TradeNote known) {
+    return written.labelled(
+        row.has("trade_time") ? written.date() : known.date(),
+        row.has("book") ? written.book() : known.book());
   }
 
   /** Nothing depends on it, so one that is no clear date is kept as it was written. */
@@ -153,16 +163,6 @@ record TradeFile(int account, Names names, BlotterUpload upload) {
     Forward.Unit quoted = row.read("unit", Units::read);
     Lots lots = row.read("lots", text -> Lots.of(row.size(text), quoted));
     boolean buying = row.read("side", Position::isBuy);
-    // A cancellation may be written as a reversal, and must count however it is written.
-    if (!row.isCancelled()) {
-      new Position(buying, lots.unit(), List.of(lots.count(), lots.count() * period.months()))
-          .check(row);
-      row.mustFit(
-          Term.MONTH,
-          () -> "for " + period,
-          text -> text.equals(row.optional("month")) || Period.read(text).equals(period));
-      row.mustNotName(() -> "for " + period, period::isPlainlyNot);
-    }
     LotUnit unit = LotUnit.valueOf(lots.unit().name());
     long wholeLot = row.cents("price", unit.perLot());
     int publisher = publisher(row);
@@ -180,6 +180,12 @@ record TradeFile(int account, Names names, BlotterUpload upload) {
             row.cents("their_collateral", 1));
     Inputs.require(trade.peer() != account, "the counterparty is this party itself");
     trade.terms(1, Params.DEFAULT.lease(), Params.DEFAULT.blockMs());
+    // A cancellation may be written as a reversal, and must count however it is written.
+    if (!row.isCancelled()) {
+      var position =
+          new Position(buying, lots.unit(), List.of(lots.count(), lots.count() * period.months()));
+      row.mustMean(Meaning.ofTrade(trade.index(), row.text("counterparty"), period, position));
+    }
     return trade;
   }
 

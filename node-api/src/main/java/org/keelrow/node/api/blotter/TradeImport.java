@@ -13,6 +13,7 @@ import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.api.sheet.Reading;
 import org.keelrow.api.sheet.Row;
 import org.keelrow.api.sheet.SheetException;
 import org.keelrow.api.v1.BlotterReceipt;
@@ -68,7 +69,8 @@ final class TradeImport {
         (long) LeaseTerms.MAX_HUBS * Interest.MAX_RATE_PPM);
     confirmed =
         file.upload().getConfirmTradesList().stream().map(Labels::key).collect(Collectors.toSet());
-    TradeLines lines = new TradeLines(file, saved);
+    Reading reading = new Reading();
+    TradeLines lines = new TradeLines(file, reading, saved);
     for (Row row : lines.rows()) {
       try {
         take(row, lines.entered(row));
@@ -82,6 +84,7 @@ final class TradeImport {
         }
       }
     }
+    receipt.addAllIgnored(reading.ignored()).addAllProposedWords(reading.proposedWords());
   }
 
   boolean mayBeSaved() {
@@ -160,7 +163,8 @@ final class TradeImport {
 
   private void take(Row row, TradeNote written) {
     TradeNote known = saved.apply(written.id());
-    TradeNote entered = known == null ? written : written.under(known.id());
+    TradeNote entered =
+        known == null ? written : TradeFile.keepingLabels(row, written.under(known.id()), known);
     TradeNote next = withConsent(row, known, merge(row, known, entered));
     tradeIds.add(next.id());
     if (entered.state() == State.CANCELLED) {

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.api.sheet.Reading;
 import org.keelrow.api.sheet.Row;
 import org.keelrow.api.sheet.SheetException;
 import org.keelrow.api.v1.BlotterRow.State;
@@ -60,9 +61,9 @@ final class TradeLines {
   private final List<Row> rows;
   private final Function<String, @Nullable TradeNote> saved;
 
-  TradeLines(TradeFile file, Function<String, @Nullable TradeNote> saved) {
+  TradeLines(TradeFile file, Reading reading, Function<String, @Nullable TradeNote> saved) {
     this.saved = saved;
-    List<Row> all = file.rows();
+    List<Row> all = file.rows(reading);
     Set<String> trades = new HashSet<>();
     all.stream()
         .filter(row -> !TradeFile.looksLikeATotal(row))

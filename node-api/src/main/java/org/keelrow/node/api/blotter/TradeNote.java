@@ -163,9 +163,13 @@ record TradeNote(
 
   /** With the date and the book of a line. */
   TradeNote relabelled(TradeNote line) {
+    return labelled(line.date, line.book);
+  }
+
+  TradeNote labelled(String newDate, String newBook) {
     return new TradeNote(
-        id, line.date, line.book, trade, state, contract, detail, until, pricedAt, stopped,
-        farewells, consent);
+        id, newDate, newBook, trade, state, contract, detail, until, pricedAt, stopped, farewells,
+        consent);
   }
 
   /** As its desk cancels it. */

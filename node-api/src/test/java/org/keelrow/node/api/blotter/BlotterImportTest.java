@@ -12,10 +12,12 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.api.v1.AccessToken;
 import org.keelrow.api.v1.BlotterReceipt;
 import org.keelrow.api.v1.BlotterRow;
@@ -179,11 +181,11 @@ class BlotterImportTest extends ScriptedApiTestBase {
       String csv =
           Files.readString(Path.of("../examples/blotter-" + desk + ".csv"))
               .replaceAll(",(charterer|shipowner|tanker-pool),", ",bob,")
-              .replaceAll("0,publisher,", "0,carol,")
+              .replace("0,publisher", "0,carol")
               .replace("2035-", "2099-");
       BlotterReceipt receipt = send(upload(csv).setDryRun(true));
       assertThat(receipt.getProblemsList()).isEmpty();
-      assertThat(receipt.getAdded()).isEqualTo(csv.lines().count() - 1);
+      assertThat(receipt.getAdded()).isEqualTo(csv.lines().count() - 2);
     }
   }
 
@@ -263,7 +265,7 @@ class BlotterImportTest extends ScriptedApiTestBase {
     "Price Currency,GBP,usd",
     "type,call option,FFA",
     "Trade Type,Time charter,Forward",
-    "Product,C5 Put,Capesize 5TC",
+    "Product,C5 Put,Dry FFA",
     "Put/Call,P,",
     "Strike,25.00,",
     "currency,₩,-",
@@ -310,6 +312,101 @@ class BlotterImportTest extends ScriptedApiTestBase {
       assertThat(send(file).getProblems(0).getDetail()).contains("--accept-line 2");
       assertThat(send(file.clone().addAcceptLines(2)).getAdded()).isEqualTo(1);
       assertThat(send(file.clone().addAcceptColumns(column)).getAdded()).isEqualTo(1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"subs lifted?", "DK'd", "test trade", "client walked away", "done?"})
+  void aRemarkThatIsNotUnderstoodStopsItsRowAndIsListedOnceAccepted(String remark) {
+    var file = withColumn("comment", remark).setDryRun(true);
+    BlotterReceipt refused = send(file);
+    assertThat(refused.getProblems(0).getDetail())
+        .contains(remark, "on C5 for 2099-03 alone, with bob: a purchase of 5 lots");
+    BlotterReceipt accepted = send(file.addAllAcceptWords(refused.getProposedWordsList()));
+    assertThat(accepted.getAdded()).isOne();
+    assertThat(accepted.getIgnoredList()).containsExactly("comment: '" + remark + "' (line 2)");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "tenor,Quarter,Month",
+    "tenor,Q1,1M",
+    "tenor,Kvartaali,Mar-99",
+    "end_date,2099-05-31,2099-03-31",
+    "comment,Mar-May,March",
+    "comment,May,Agreed by phone",
+    "comment,15 lots,5 kt",
+    "comment,subs failed,anything else",
+    "route,P5TC,c5",
+    "cpty,carol,Bob"
+  })
+  void aCellThatSaysOtherTermsStopsItsRowEvenInAColumnOfFreeText(
+      String column, String other, String same) {
+    assertThat(send(withColumn(column, other).addAcceptWords(column + "=*")).getProblemsList())
+        .singleElement()
+        .matches(problem -> problem.getDetail().contains(other));
+    assertThat(
+            send(withColumn(column, same).addAcceptWords(column + "=*").setDryRun(true)).getAdded())
+        .isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ref,,counterparty,side,index,month,lots,,price,their_collateral,own_collateral",
+        "ref,,party,way,route,period,size,,rate,collateral 2,collateral 1",
+        "Still on subjects",
+        ",,,,,,,,,,and these are quarters"
+      })
+  void nothingIsEnteredUnderALineThatIsNoRow(String line) {
+    send(upload(HEADER + GOOD + line + "\n" + GOOD.replace("T1", "T2")).setSkipBadRows(true));
+    assertThat(savedIds()).containsExactly("T1");
+  }
+
+  @Test
+  void aFileWithoutAColumnOfLabelsErasesNone() {
+    TradeNote row = imported(withColumn("book", "hedges"), null, 0);
+    var recap = upload(HEADER.replace("trade_time,", "") + GOOD.replace("2027-01-14 09:15,", ""));
+    assertThat(changeBy(recap, row, 0).receipt().getUnchanged()).isOne();
+    assertThat(imported(withColumn("book", "trading"), row, 0).book()).isEqualTo("trading");
+    assertThat(imported(withColumn("status", "void"), row, 0).book()).isEqualTo("hedges");
+  }
+
+  @Test
+  void anAcceptedFileWithOneCellChangedReadsDifferentlyOrIsRefusedOrNamesThatCell() {
+    String file =
+        "Dry desk\n"
+            + HEADER.strip()
+            + ",book,status,tenor,end,route,broker,fee,comment,other\n"
+            + GOOD.strip()
+            + ",hedges,live,Month,2099-03-31,C5,Ann,12,as discussed,\n"
+            + ",,,,,,5,,,900,800,,,,,,,,,\n";
+    Function<String, BlotterReceipt> read =
+        text ->
+            changeBy(upload(text).addAcceptWords("comment=*").setDryRun(true), null, 0).receipt();
+    BlotterReceipt clean = read.apply(file);
+    assertThat(clean.getAdded()).isOne();
+    assertThat(clean.getBad()).isZero();
+    List<String> lines = file.lines().toList();
+    for (int line : List.of(0, 2, 3)) {
+      for (int place = 0; place < lines.get(line).split(",", -1).length; place++) {
+        for (String text :
+            List.of(
+                "zzz", "off?", "91", "0", "x", "Quarter", "P5TC", "carol", "sell", "2099-06-30")) {
+          String[] cells = lines.get(line).split(",", -1);
+          cells[place] = text;
+          String changed = file.replace(lines.get(line), String.join(",", cells));
+          BlotterReceipt other = read.apply(changed);
+          assertThat(
+                  other.getBad() > 0
+                      || !other.getRowsList().equals(clean.getRowsList())
+                      || other.getIgnoredList().stream()
+                          .anyMatch(
+                              one -> one.contains(text) && !clean.getIgnoredList().contains(one)))
+              .as(changed)
+              .isTrue();
+        }
+      }
     }
   }
 
@@ -470,7 +567,8 @@ class BlotterImportTest extends ScriptedApiTestBase {
     assertThat(receiptWith("Trade (Status):Cancelled", GOOD).getCancelled()).isEqualTo(1);
     assertThat(receiptWith("Price (Currency):EUR", GOOD).getBad()).isEqualTo(1);
     assertThat(receiptWith("Status (Invoice):Void", GOOD).getCancelled()).isZero();
-    assertThat(receiptWith("Status (Payment):Unpaid", GOOD).getAdded()).isEqualTo(1);
+    assertThat(receiptWith("Status (Payment):Unpaid", GOOD).getProposedWordsList())
+        .containsExactly("status_(payment)=unpaid");
     assertThat(receiptWith("cancelled:1", GOOD.strip() + ",1\nGrand Total,,,,,,5,,,,").getBad())
         .isZero();
   }
