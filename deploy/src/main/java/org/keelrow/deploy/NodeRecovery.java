@@ -14,6 +14,8 @@ import org.keelrow.keeper.quorum.Membership;
 import org.keelrow.net.DataFolder;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.net.Identity;
+import org.keelrow.net.Monitor;
+import org.keelrow.net.Problem;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.Transport;
 import org.keelrow.node.NodeData;
@@ -34,7 +36,12 @@ public record NodeRecovery(Home node, Collection<Fingerprint> distrusted) {
   public Recovery survey() {
     try (var transport = transport();
         var calls = new KeeperCalls(transport, node.logId())) {
-      return survey(calls, NodeData::watermarkFromOutside);
+      Recovery found = survey(calls, NodeData::watermarkFromOutside);
+      boolean isSuperseded =
+          Monitor.ask(node.config())
+              .filter(report -> report.problems().contains(Problem.SUPERSEDED))
+              .isPresent();
+      return isSuperseded ? found.superseded() : found;
     }
   }
 
@@ -86,7 +93,9 @@ public record NodeRecovery(Home node, Collection<Fingerprint> distrusted) {
         var calls = new KeeperCalls(transport, node.logId())) {
       Recovery now;
       try (var _ = DataFolder.claim(config.data())) {
-        now = covered(survey(calls, NodeData::watermark), shown);
+        Recovery found = survey(calls, NodeData::watermark);
+        // Only a running node can tell.
+        now = covered(shown.isSuperseded() ? found.superseded() : found, shown);
         if (now.givesUpSaves()) {
           Tokens.renewOperator(config.nodeSettings().tokens());
         }

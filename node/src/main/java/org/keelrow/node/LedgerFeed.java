@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.client.Bookmark;
@@ -48,6 +49,7 @@ final class LedgerFeed implements Follower {
   private final Directory directory;
   private final List<Shard> shards;
   private final Sentry sentry;
+  private final Consumer<Block> beforeParties;
   private final Bookmarks bookmarks;
   private final SeenBlocks seenBlocks;
   private final MissedPostings postings;
@@ -88,6 +90,7 @@ final class LedgerFeed implements Follower {
       Set<Integer> followed,
       Store store,
       Sentry sentry,
+      Consumer<Block> beforeParties,
       Bookmarks bookmarks,
       SeenBlocks seenBlocks,
       MissedPostings postings,
@@ -101,6 +104,7 @@ final class LedgerFeed implements Follower {
     this.followed = followed;
     this.first = new StartingSnapshot(store, directory, followed::contains);
     this.sentry = sentry;
+    this.beforeParties = beforeParties;
     this.bookmarks = bookmarks;
     this.seenBlocks = seenBlocks;
     this.postings = postings;
@@ -199,6 +203,7 @@ final class LedgerFeed implements Follower {
   }
 
   private void toDirectory(Block block) {
+    beforeParties.accept(block);
     noteNodes(block);
     directory.apply(block);
   }
@@ -291,8 +296,12 @@ final class LedgerFeed implements Follower {
   }
 
   /** Two nodes with one key would each sign from records that the other never sees. */
+  static boolean isFor(Fingerprint node, Profile profile) {
+    return profile.address().isEmpty() || node.matches(profile.node().encode());
+  }
+
   private boolean isForThisNode(Profile profile) {
-    if (profile.address().isEmpty() || self.matches(profile.node().encode())) {
+    if (isFor(self, profile)) {
       return true;
     }
     LOG.warn("Not hosting {}: the ledger lists it at a node of another identity", profile.name());

@@ -109,6 +109,7 @@ public final class Node implements Host, AutoCloseable {
   private final RocksCache cache;
   private final FirstStart firstStart;
   private final Permissions permissions;
+  private final LastRecovery lastRecovery;
   private final StartAttempts attempts;
   private final WriteBehindStore store;
   private final History history;
@@ -194,6 +195,15 @@ public final class Node implements Host, AutoCloseable {
     this.firstStart =
         new FirstStart(config, logKey.id(), cache, new LedgerWitness(ledger, signers.keySet()));
     this.permissions = new Permissions(firstStart, cache.note(), attempts::tryAgain);
+    this.lastRecovery =
+        new LastRecovery(
+            ledger,
+            network,
+            logKey,
+            identity.fingerprint(),
+            signers,
+            this::hasFreshView,
+            this::onFenced);
 
     credits = new Credits(network.params(), directory, System::nanoTime);
     SignaturesAhead ahead = new SignaturesAhead();
@@ -229,6 +239,7 @@ public final class Node implements Host, AutoCloseable {
             followed,
             store,
             new Sentry(store, this::toLedger),
+            lastRecovery::onBlock,
             bookmarks,
             new SeenBlocks(SeenBlocks.folderOf(config)),
             new MissedPostings(ledger),
@@ -274,6 +285,10 @@ public final class Node implements Host, AutoCloseable {
     this.pairing = new Pairing(this, data, saver);
     problems.watch(pairing::problem);
     useStandby(config.standby());
+  }
+
+  private boolean hasFreshView() {
+    return standbyView.isFresh();
   }
 
   private boolean isOverrun() {
@@ -353,6 +368,10 @@ public final class Node implements Host, AutoCloseable {
       // Its replica may have been lost with the other copy. A longer wait would look like silence.
       ledger.useQuickestReplica().completeOnTimeout(null, 1, TimeUnit.SECONDS).get();
     }
+    lastRecovery.publish(store, () -> state.get() == State.LOADING);
+    if (state.get() != State.LOADING) {
+      return;
+    }
     CompletableFuture.anyOf(feed.start(ledger, standbyView.snapshot()), fenced).get();
     if (fenced.isDone()) {
       return;
@@ -383,7 +402,8 @@ public final class Node implements Host, AutoCloseable {
       return;
     }
     try {
-      if (saver.open(transport, logKey, history, cache, due.under(permissions.consent()))) {
+      if (saver.open(
+          transport, logKey, history, cache, due.under(permissions.consent(), lastRecovery))) {
         standingBy.onReplaced();
       }
     } catch (IllegalStateException e) {
@@ -711,6 +731,9 @@ public final class Node implements Host, AutoCloseable {
     }
     if (firstStart.problem() instanceof Problem unbegun) {
       return unbegun;
+    }
+    if (lastRecovery.problem() instanceof Problem uncleared) {
+      return uncleared;
     }
     if (standingBy.problem() instanceof Problem standby) {
       return standby;

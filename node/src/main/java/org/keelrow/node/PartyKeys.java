@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.keelrow.ledger.wire.Request;
@@ -22,7 +23,7 @@ public final class PartyKeys {
   private static final String SECOND = "log-2 ";
 
   private final Path file;
-  private final Map<Blob, Signer> signers = new HashMap<>();
+  private final Map<Blob, Signer> signers = new LinkedHashMap<>();
   private final Map<String, Identity> logKeys = new HashMap<>();
 
   private PartyKeys(Path file) {
@@ -62,7 +63,7 @@ public final class PartyKeys {
     return line(LOG, first) + "\n" + line(SECOND, second);
   }
 
-  /** By public key. */
+  /** By public key, in the order of the file. */
   public Map<Blob, Signer> signers() {
     return signers;
   }

@@ -151,6 +151,7 @@ class LedgerFeedTest {
         new HashSet<>(),
         EMPTY,
         new Sentry(EMPTY, _ -> {}),
+        _ -> {},
         new Bookmarks(data, _ -> {}),
         new SeenBlocks(data),
         new MissedPostings(ledger),

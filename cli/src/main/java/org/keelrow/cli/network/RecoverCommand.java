@@ -130,7 +130,11 @@ public final class RecoverCommand implements Runnable {
 
   private void explain(Recovery found) {
     screen.say(name + " can go on from " + holds(found.reachable()) + ".");
-    if (found.lastSave().isAfter(found.reachable())) {
+    if (found.isSuperseded()) {
+      screen.say(
+          "The ledger shows that it was recovered after that, and went on at other keepers. All that it has saved since would be lost, and that copy would stop.");
+      screen.say("If any of those keepers is left, name them with 'keelrow keeper use' instead.");
+    } else if (found.lastSave().isAfter(found.reachable())) {
       screen.say("It has saved more than that, and all of the rest would be lost.");
     } else if (found.mayLoseSaves()) {
       screen.say("It may have saved more than that, on disks that are now lost, old or absent.");

@@ -28,9 +28,15 @@ import org.keelrow.protocol.crypto.Hash;
  * @param members the keepers that vote on the latest log that was found
  * @param onDisk where the log on the node's own disk ends
  * @param lastSave how far the node knows its log to have been saved
+ * @param isSuperseded whether the ledger names a recovery that these disks lack
  */
 public record Recovery(
-    List<Disk> keepers, Membership members, Position onDisk, Position lastSave, LastSave note) {
+    List<Disk> keepers,
+    Membership members,
+    Position onDisk,
+    Position lastSave,
+    LastSave note,
+    boolean isSuperseded) {
   /**
    * @param summary null if the keeper is absent
    */
@@ -75,7 +81,12 @@ public record Recovery(
         members.isNone() ? new Membership(wanted) : members,
         at.position(),
         at.savedOr(noted),
-        noted);
+        noted,
+        false);
+  }
+
+  public Recovery superseded() {
+    return new Recovery(keepers, members, onDisk, lastSave, note, true);
   }
 
   /** The same, as if this keeper had not answered. */
@@ -86,7 +97,7 @@ public record Recovery(
                 disk ->
                     disk.keeper().fingerprint().equals(liar) ? new Disk(disk.keeper(), null) : disk)
             .toList();
-    return new Recovery(rest, members, onDisk, lastSave, note);
+    return new Recovery(rest, members, onDisk, lastSave, note, isSuperseded);
   }
 
   /**
@@ -135,7 +146,7 @@ public record Recovery(
    * keepers can rule that out, since the node's own note may be as old as its disk.
    */
   public boolean mayLoseSaves() {
-    return !isIntact();
+    return isSuperseded || !isIntact();
   }
 
   /** Whether the node's disk lacks saves that only keepers with damaged records have. */
@@ -146,6 +157,9 @@ public record Recovery(
 
   /** Whether a start would wait or be refused for as long as the keepers stay as they are. */
   public boolean isNeeded() {
+    if (isSuperseded) {
+      return true;
+    }
     boolean listed = summaries(keepers).anyMatch(summary -> !summary.members().isNone());
     Predicate<Fingerprint> current = having(status -> status == Status.CURRENT);
     Predicate<Fingerprint> catchingUp = having(status -> status == Status.CATCHING_UP);
@@ -174,6 +188,7 @@ public record Recovery(
    */
   public boolean risksNoMoreThan(Recovery shown) {
     return !shown.reachable().isAfter(reachable())
+        && (shown.isSuperseded || !isSuperseded)
         && shown.absent().containsAll(absent())
         && (!mayLoseSaves() || (shown.mayLoseSaves() && !lastSave.isAfter(shown.lastSave)));
   }
@@ -196,7 +211,7 @@ public record Recovery(
   }
 
   private String consentAfter(long entry) {
-    Out risk = new Out().raw(note.log().bytes()).flag(mayLoseSaves());
+    Out risk = new Out().raw(note.log().bytes()).flag(mayLoseSaves()).flag(isSuperseded);
     Packet.put(risk, new Position(reachable().epoch(), entry));
     Packet.put(risk, mayLoseSaves() ? lastSave : Position.START);
     absent().forEach(keeper -> risk.raw(keeper.fingerprint().bytes()));

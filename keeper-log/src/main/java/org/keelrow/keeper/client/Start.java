@@ -3,6 +3,7 @@ package org.keelrow.keeper.client;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -73,9 +74,11 @@ public final class Start {
   private final LogKey key;
   private final Cache cache;
   private final Restore restore;
+  private final Clearance clearance;
   private final Writer writer;
 
   private LastSave note;
+  private boolean lacksClearance;
   private @Nullable Opening opening;
 
   /** An epoch's first entry. */
@@ -99,6 +102,7 @@ public final class Start {
     this.key = key;
     this.cache = cache;
     this.restore = from.restore();
+    this.clearance = from.clearance();
     this.note = LastSave.decode(key.id(), cache.lastSave());
     this.writer =
         new Writer(
@@ -128,12 +132,11 @@ public final class Start {
    */
   public boolean step() throws InterruptedException {
     note = LastSave.decode(key.id(), cache.lastSave()); // An operator may have decided something.
+    lacksClearance = false;
     if (!host.mayStep()) {
       return false;
     }
-    Optional<Endpoint> source;
-    Map<Endpoint, Position> heads;
-    boolean heardAll;
+    boolean isDue;
     synchronized (lock) {
       if (writer.phase() != Writer.Phase.FENCING) {
         Watermark state = restore.watermark();
@@ -144,9 +147,15 @@ public final class Start {
       if (writer.phase() == Writer.Phase.FENCED) {
         return true;
       }
-      if (!Unsealed.isLog(restore.reached()) && adoptIfDue()) {
-        return true;
-      }
+      isDue = !Unsealed.isLog(restore.reached()) && isDue();
+    }
+    if (isDue && adoptIfCleared()) {
+      return true;
+    }
+    Optional<Endpoint> source;
+    Map<Endpoint, Position> heads;
+    boolean heardAll;
+    synchronized (lock) {
       source = writer.adoption().nextSource();
       heads = writer.adoption().heads();
       heardAll = writer.adoption().hasHeardAll();
@@ -173,6 +182,9 @@ public final class Start {
 
   /** What the start needs, for an operator. */
   public String waitsFor() {
+    if (lacksClearance) {
+      return "the ledger to show that its keepers have its latest records";
+    }
     synchronized (lock) {
       Map<Endpoint, Position> heads = writer.adoption().heads();
       List<Endpoint> silent =
@@ -212,18 +224,38 @@ public final class Start {
             : Set.of());
   }
 
-  private boolean adoptIfDue() {
+  private boolean isDue() {
     return switch (writer.adoption().verdict()) {
       case AWAIT_QUORUM, AWAIT_ALL -> false;
-      case ADOPT, REINSTATE -> {
-        adopt();
-        yield true;
-      }
+      case ADOPT, REINSTATE -> true;
       case REFUSE -> throw new StartRefused(KEEPERS_LOST);
     };
   }
 
-  private void adopt() {
+  /** The answer may take long, so the start then looks at its consent and its keepers again. */
+  private boolean adoptIfCleared() throws InterruptedException {
+    Optional<List<Write>> cleared = clearance.clear(cache, givenUp());
+    lacksClearance = cleared.isEmpty();
+    if (cleared.isEmpty() || !host.mayStep()) {
+      return false;
+    }
+    synchronized (lock) {
+      boolean isStillDue = writer.phase() == Writer.Phase.FENCING && isDue();
+      if (isStillDue) {
+        adopt(cleared.get());
+      }
+      return isStillDue;
+    }
+  }
+
+  private Clearance.GivenUp givenUp() {
+    if (note.givesUpSaves() && note.isFinalFor(restore.reached())) {
+      return Clearance.GivenUp.SAVES;
+    }
+    return note.lost().isEmpty() ? Clearance.GivenUp.NOTHING : Clearance.GivenUp.KEEPERS;
+  }
+
+  private void adopt(List<Write> more) {
     Draft draft = writer.draft();
     Junction junction = new Junction(draft.previous(), draft.epoch());
     if (note.isFinalFor(draft.previous())) {
@@ -237,10 +269,10 @@ public final class Start {
       restore.reseal(junction, note.givesUpSaves());
       return;
     }
-    List<Write> writes =
-        draft.previous().equals(Position.START) && !note.givesUpSaves()
-            ? List.of()
-            : List.of(junction.write(note.givesUpSaves()));
+    List<Write> writes = new ArrayList<>(more);
+    if (!draft.previous().equals(Position.START) || note.givesUpSaves()) {
+      writes.add(junction.write(note.givesUpSaves()));
+    }
     Appender appender = new Appender(key, restore.watermark(), draft.epoch());
     Appender.Signed first = appender.sign(draft, List.of(new Sealer(key, cache).seal(writes)));
     opening = new Opening(appender, writes, first.after());

@@ -98,6 +98,12 @@ public final class RecordCipher {
     }
   }
 
+  /** A short tag of a number. No record has an empty key, so it is not part of a record's. */
+  public int tagOf(long number) {
+    byte[] value = ByteBuffer.allocate(Long.BYTES).putLong(number).array();
+    return ByteBuffer.wrap(tag(new byte[0], 0, value)).getInt();
+  }
+
   /** A cache keeps its own notes under the others. */
   private static boolean isKeyOfARecord(byte[] key) {
     return key.length > KIND_AT && key.length <= Records.MAX_KEY && Records.account(key) >= 0;

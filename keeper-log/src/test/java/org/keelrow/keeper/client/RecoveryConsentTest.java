@@ -94,7 +94,8 @@ class RecoveryConsentTest {
         IntStream.range(0, KEEPERS.size())
             .mapToObj(i -> new Recovery.Disk(KEEPERS.get(i), i < 2 ? old : added))
             .toList();
-    return new Recovery(disks, joint, entry(19), entry(18), LastSave.running(LOG, entry(18)));
+    return new Recovery(
+        disks, joint, entry(19), entry(18), LastSave.running(LOG, entry(18)), false);
   }
 
   private static Recovery survey(int answering, Position head, Position saved) {
@@ -104,7 +105,7 @@ class RecoveryConsentTest {
         IntStream.range(0, KEEPERS.size())
             .mapToObj(i -> new Recovery.Disk(KEEPERS.get(i), i < answering ? summary : null))
             .toList();
-    return new Recovery(disks, members, Position.START, saved, LastSave.running(LOG, saved));
+    return new Recovery(disks, members, Position.START, saved, LastSave.running(LOG, saved), false);
   }
 
   private static Position entry(long seq) {
