@@ -3,6 +3,7 @@ package org.keelrow.node.api.commands;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.TextFormat;
+import java.time.Clock;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -159,7 +160,7 @@ final class CommandMapping {
       case SIGN_ORDER -> IssuerMapping.read(request.getSignOrder(), names);
       case SPONSOR -> sponsor(request.getSponsor());
       case POST_FIXINGS -> fixings(request.getPostFixings(), Command.PostFixings.MAX_VALUES);
-      case POST_CURVE -> CurveMapping.read(request.getPostCurve(), today());
+      case POST_CURVE -> CurveMapping.read(request.getPostCurve(), Clock.systemUTC());
       case CHECK_FIXINGS ->
           new Command.CheckFixings(
               fixings(request.getCheckFixings().getPost(), Command.CheckFixings.MAX_VALUES),

@@ -1,7 +1,9 @@
 package org.keelrow.node.api.commands;
 
+import java.time.Clock;
 import java.time.LocalDate;
 import java.time.YearMonth;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -36,7 +38,7 @@ final class CurveMapping {
     this.unit = unit;
   }
 
-  static Command.PostCurve read(PostCurve post, int today) {
+  static Command.PostCurve read(PostCurve post, Clock clock) {
     int date = Inputs.date("date", post.getDate());
     Inputs.range("the number of prices", post.getPricesCount(), 1, Command.PostCurve.MAX_PRICES);
     Map<String, CurveMapping> byIndex = new LinkedHashMap<>();
@@ -53,7 +55,11 @@ final class CurveMapping {
     List<Price> prices = new ArrayList<>();
     byIndex.values().forEach(one -> prices.addAll(one.monthsFrom(first)));
     Inputs.range("the number of months to come", prices.size(), 1, Command.PostCurve.MAX_PRICES);
-    return new Command.PostCurve(date, prices, post.getConfirm(), today);
+    return new Command.PostCurve(
+        date,
+        prices,
+        post.getConfirm(),
+        (int) LocalDate.ofInstant(clock.instant(), ZoneOffset.UTC).toEpochDay());
   }
 
   private void add(CurvePrice price, String itsUnit) {

@@ -3,6 +3,10 @@ package org.keelrow.node.api.commands;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Clock;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -34,8 +38,15 @@ class CurveMappingTest {
         .containsExactly(22_000L);
   }
 
+  @Test
+  void todayIsUtcsWhereverItIsTomorrow() {
+    var clock = Clock.fixed(Instant.parse("2030-10-31T23:00:00Z"), ZoneId.of("Pacific/Auckland"));
+    assertThat(CurveMapping.read(post("2030-11-01", Map.of("2030-12", 1L)), clock).today())
+        .isEqualTo(LocalDate.of(2030, 10, 31).toEpochDay());
+  }
+
   private static List<Long> prices(String date, Map<String, Long> file) {
-    Command.PostCurve read = CurveMapping.read(post(date, file), Integer.MAX_VALUE);
+    Command.PostCurve read = CurveMapping.read(post(date, file), Clock.systemUTC());
     return read.prices().stream().map(Price::value).toList();
   }
 
