@@ -152,8 +152,17 @@ is a measurement, investigation or review, which decides no design.
 
 ## Rules that ended a kind of bug
 
-- [file-doubts](file-doubts.md): Text in a file can raise a doubt, and only the user can lift one. **Current.**
-- [file-layouts](file-layouts.md): Judging a cell by what it is, and letting the user settle an unknown word once. **Current.**
+- [checked-where-used](checked-where-used.md): Why a node flushes and checks at every opening, how a delta names its base, and which spoilt nodes can be recovered. **Current.**
+- [permissions-in-memory](permissions-in-memory.md): Who may begin with no records, and how long a yes to `recover` lasts. **Current.**
+- [recoveries-on-the-ledger](recoveries-on-the-ledger.md): Why keepers that were given up cannot bring back old records. **Current.**
+- [chosen-ids](chosen-ids.md): Why no count goes by a key that a client chooses. **Current.**
+- [one-entry-a-request](one-entry-a-request.md): How repeats join, and which refusals are final. **Current.**
+- [left-out-months](left-out-months.md): What the publisher's node does about months that a curve leaves out. **Current.**
+- [portfolio-2](portfolio-2.md): Calls that can always be met, and close-outs at fresh prices. **Current.**
+- [the-way-back](the-way-back.md): Testing an upgrade against the real last release, in both directions. **Current.**
+- [file-cells](file-cells.md): A cell that the reader does not understand stops its row, and what is ignored is listed. **Current.**
+- [file-doubts](file-doubts.md): Text in a file can raise a doubt, and only the user can lift one. **Partly replaced** by [file-cells](file-cells.md).
+- [file-layouts](file-layouts.md): Judging a cell by what it is, and letting the user settle an unknown word once. **Partly replaced** by [file-cells](file-cells.md).
 - [holding-an-upgrade](holding-an-upgrade.md): Holding the ledger after an upgrade. **Replaced** by [rolling-upgrades](rolling-upgrades.md).
 - [rolling-upgrades](rolling-upgrades.md): One machine at a time, with the edition as the only switch and a frozen watch. **Current.**
 - [lock-gate](lock-gate.md): One target for each channel, and one gate for what is locked. **Current.**
@@ -164,7 +173,7 @@ is a measurement, investigation or review, which decides no design.
 - [strict-checks](strict-checks.md): Checks that can fail. **Current.**
 - [suspects](suspects.md): What became of the suspects of 0.7.0. **Current.**
 - [todays-keepers](todays-keepers.md): Who knows a node's keepers today. **Current.**
-- [what-a-note-proves](what-a-note-proves.md): What a note on one disk proves. **Current.**
+- [what-a-note-proves](what-a-note-proves.md): What a note on one disk proves. **Partly replaced** by [permissions-in-memory](permissions-in-memory.md).
 
 ## A node's speed
 

@@ -2,6 +2,65 @@
 
 Each page says how a bug showed, its cause, its fix, its test and what that cost.
 
+## Bugs of 0.9.0, and of the fixes to it
+
+- [brink-2](brink-2.md): Marks that waited for a sleeping counterparty silenced every stream of their token.
+- [brink-4](brink-4.md): One sleeping counterparty locked out every desk of a node.
+- [brink-5](brink-5.md): Repeats of over 10,000 pending requests filled their token's audit trail.
+- [chaser-2](chaser-2.md): The Python client sent its token in clear through the environment's proxy.
+- [chaser-4](chaser-4.md): A replaced operator's token worked again after a takeover.
+- [chaser-5](chaser-5.md): After `recover` on a node that never ran, an old folder began a second log.
+- [chaser-6](chaser-6.md): A `recover` whose start hung undid what its standby confirmed later.
+- [chaser-7](chaser-7.md): Replicas that went back to their planned folders began a second ledger.
+- [chaser-8](chaser-8.md): An open that waited for its turn could not be withdrawn.
+- [chaser-9](chaser-9.md): After a publisher's silence of 30 days, a call could not be met.
+- [chaser-11](chaser-11.md): A token was changed with no second approval while its party's key was missing.
+- [chaser-12](chaser-12.md): A treasury paid a reference twice over a gap in its history.
+- [chaser-13](chaser-13.md): A mark that was done was `FAILED` when a read-only token repeated it.
+- [chaser-18](chaser-18.md): An ask that was refused as overload began its lifetime again.
+- [chaser-19](chaser-19.md): A curve that was dated tomorrow was taken, and shut out today's.
+- [chaser-20](chaser-20.md): Another index's curve closed a portfolio out at known prices.
+- [delta-1](delta-1.md): After an upgrade, one flipped bit made a node serve an old balance.
+- [delta-2](delta-2.md): One flipped bit and a switchover spoilt a node, its standby and all four keepers.
+- [delta-3](delta-3.md): One flipped bit in `data/edition` kept a process down.
+- [delta-4](delta-4.md): A standby whose disk ended no sync said that it was ready.
+- [margin-2](margin-2.md): A quarter gave other prices once its first month was over.
+- [margin-3](margin-3.md): A curve that was corrected in time still moved cash.
+- [margin-4](margin-4.md): A month that curves left out drew no margin.
+- [margin-6](margin-6.md): A slip in a month's first curve settled a forward past trust's limit.
+- [margin-7](margin-7.md): A small slip in any curve went uncounted by trust.
+- [news-1](news-1.md): `portfolio settle` gave away a sealed curve's gain.
+- [news-4](news-4.md): A treasury paid two spellings of one reference.
+- [office-9](office-9.md): A curve passed in the wrong unit, after one in the right unit.
+- [office-12](office-12.md): `portfolio settle` gave away the newest curve's gain with no question.
+- [screen-1](screen-1.md): The desk did not show a margin call.
+- [screen-2](screen-2.md): An approver was told "done" of a payment that failed.
+- [screen-3](screen-3.md): Only four of six curves were drawn.
+- [screen-4](screen-4.md): An approver was shown raw fields.
+- [screen-5](screen-5.md): A payment that waited left no trace, and its twin no flag.
+- [screen-6](screen-6.md): A proposal outlived the ask that it would approve.
+- [screen-7](screen-7.md): A close-out was shown as a settlement at maturity.
+- [screen-8](screen-8.md): A portfolio's settlement went at an outdated figure.
+- [screen-9](screen-9.md): Figures on the desk disagreed with no reason given.
+- [screen-10](screen-10.md): A margin call offered buttons that could only fail.
+- [screen-11](screen-11.md): A portfolio's first open was refused with no time given.
+- [screen-12](screen-12.md): Outcomes that came together could not be read.
+- [sly-1](sly-1.md): One claim blinded all of a sleeper's keepers.
+- [sly-2](sly-2.md): One lying keeper crashed a node that had lost its disk.
+- [spare-behind](spare-behind.md): A spare keeper could not keep up with a busy node.
+- [steward-4](steward-4.md): An old backup restored an old state, once keepers that a `recover` gave up had come back.
+- [steward-7](steward-7.md): After a restore and a `recover`, the replaced copy came back with its old keepers, and both copies paid.
+- [warden-1](warden-1.md): 0.8.0 served on a folder of 0.9.0, and the node's contracts were then destroyed.
+- [wire-1](wire-1.md): A repeat that the API found invalid was told `FAILED`, though its payment was made.
+- [wire-4](wire-4.md): Pending payments were `FAILED` when their token was revoked.
+- [wire-5](wire-5.md): A restored node called a good token revoked.
+- [wire-6](wire-6.md): One token paid the day's amount again and again, with no approver.
+- [wire-7](wire-7.md): A trading token got its daily limit back after each open.
+- [wire-8](wire-8.md): The Python client took a proxy's own 404 for the node's refusal.
+- [wire-9](wire-9.md): A client with short waits never heard an outcome from a busy node.
+- [witness-1](witness-1.md): The audit trail named tokens as approvers that had only repeated an approval.
+- [witness-2](witness-2.md): A restart used up the approval of a payment that it lost.
+
 ## Bugs of 0.8.0
 
 - [backlog-1](backlog-1.md): A slow hub was sent ever more, and opens through it expired.

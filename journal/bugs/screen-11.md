@@ -1,9 +1,13 @@
-# screen-11: a portfolio's open did not say when a curve would count
+# screen-11: a portfolio's first open was refused with no time given
 
-**Found by** a model that tested the console. On a new network the open was refused for four hours, with no time given.
+**Found by** a model that used the console of 0.9.0 in a browser.
 
-**Cause.** The refusal gave only the rule, also for a publisher that had no curve at all.
+**How it showed.** On a new demo an open got `WRONG_STATE` for four hours, and did not say when it could succeed.
 
-**Fix.** It gives the time at which the newest curve will count, or says that there is none.
+**Cause.** A portfolio needs a curve that counts, and the refusal gave only the rule.
 
-**Test.** `PortfolioMappingTest`.
+**Fix.** The refusal says when the newest curve will count, or that there is none. The wait itself is the rule that lets a slip be corrected, and stays.
+
+**Test.** The browser check's `margin-call.mjs`.
+
+**Cost.** None.

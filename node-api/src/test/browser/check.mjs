@@ -409,6 +409,32 @@ await check(async () => {
     await page.close();
   });
 
+  await step('outcomes that come together can each be read, and a deal that cannot be weighed says that nothing was sent', async () => {
+    const page = await signIn('charterer');
+    await follow(page, 'Money');
+    const release = await hold(page, 'Execute');
+    for (const amount of ['1.01', '1.02']) {
+      await press(page, 'Transfer');
+      await fill(page, { to: 'miller', amount });
+      await press(page.locator('dialog'), 'Transfer');
+      await see(page.locator('.notice.warn'), `$${amount}`);
+      await page.keyboard.press('Escape');
+      await page.locator('dialog').waitFor({ state: 'detached' });
+    }
+    await page.reload();
+    await see(page.locator('.notice.warn'), '$1.02');
+    release();
+    await until('both outcomes are shown', async () => (await page.locator('.notice.good').count()) === 2);
+
+    await page.route('**/GetDoubts', (route) => route.abort());
+    await follow(page, 'Desk');
+    await press(page, 'New trade');
+    await fill(page, trade('shipowner', `UNSENT-${run}`));
+    await press(page.locator('dialog'), 'Open');
+    await see(page.locator('dialog'), 'Nothing was sent');
+    await page.close();
+  });
+
   await step('a token that ends while a command is pending leaves word of it', async () => {
     const token = await api(nodeOf.charterer, 'CreateToken', { party: 'charterer', role: 'ADMIN' });
     const page = await visit(new URL(`/console/#token=${token.secret}`, nodeOf.charterer));

@@ -42,6 +42,14 @@ export async function marginCall() {
   await openPortfolio();
   const [winner, loser] = [await signIn('charterer'), await signIn('shipowner')];
 
+  await step('a portfolio from the unchanged form says when its curve will count', async () => {
+    await press(winner, 'New portfolio');
+    await fill(winner, { peer: 'shipowner', publisher: 'miller', indexes: `${INDEXES[0]}:day:20%, ${INDEXES[1]}:day:20%`, limit: '500,000' });
+    await press(winner.locator('dialog'), 'Open');
+    await see(winner.locator('dialog'), /its newest will at about \d{4}-/);
+    await press(winner.locator('dialog'), 'Back');
+  });
+
   await step('each index that a desk holds has its curve drawn', async () => {
     for (const index of INDEXES) await see(card(winner, 'Forward curves'), index);
   });
@@ -82,5 +90,7 @@ export async function marginCall() {
     for (const text of ['Closed out by the curve of', '$13,000.00', 'The stakes cut your gain by $8,000.00']) await see(winner.locator('main'), text);
     assert.doesNotMatch(await winner.locator('main > section').first().innerText(), /settled at maturity/i);
     await look(winner, 'closed-out');
+    await winner.goBack();
+    await see(card(winner, 'Contracts'), '+$18,000.00 if the stakes did not cap it');
   });
 }
