@@ -426,7 +426,7 @@ await check(async () => {
     release();
     await until('both outcomes are shown', async () => (await page.locator('.notice.good').count()) === 2);
 
-    await page.route('**/GetDoubts', (route) => route.abort());
+    await page.route(/GetDoubts|GetCutOff/, (route) => route.abort());
     await follow(page, 'Desk');
     await press(page, 'New trade');
     await fill(page, trade('shipowner', `UNSENT-${run}`));

@@ -1,10 +1,15 @@
 // The node weighs each deal before it is sent. One that looks like a slip, or like a twin, needs a tick.
 
-import { call } from './api.js';
+import { ApiError, call } from './api.js';
 import { html, show } from './dom.js';
 import { describeRequest } from './requests.js';
 import { proposalsOf } from './waiting.js';
 import { warning } from './widgets.js';
+
+/** For a call that comes before the command, so that its failure is not taken for the command's. */
+export function unsent(error) {
+  throw error instanceof ApiError ? new Error(`Nothing was sent. ${error.message}`) : error;
+}
 
 async function slipsAmong(party, requests) {
   const hasADeal = requests.some((each) => each.open || each.update || each.settle || each.decide);
@@ -23,9 +28,7 @@ async function twinsAmong(party, requests) {
  * empties the output, so a tick is only ever for what was typed when its doubt was shown.
  */
 export async function doubtsOf(party, requests, output) {
-  const doubts = await Promise.all([slipsAmong(party, requests), twinsAmong(party, requests)]).catch((error) => {
-    throw new Error(`Nothing was sent. ${error.message}`);
-  });
+  const doubts = await Promise.all([slipsAmong(party, requests), twinsAmong(party, requests)]).catch(unsent);
   const doubt = doubts.flat().filter(Boolean).join('; ');
   if (!doubt) return 'none';
   if (output.querySelector('[name=meant]:checked')?.closest('[data-key]').dataset.key === doubt) return 'ticked';

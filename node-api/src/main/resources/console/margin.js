@@ -2,7 +2,7 @@
 
 import { call } from './api.js';
 import { html, show } from './dom.js';
-import { doubtsOf } from './doubts.js';
+import { doubtsOf, unsent } from './doubts.js';
 import { change, dollars, echoDollars, echoPrice, percent, price, readDollars, readLots, readNames, readPercent, readPrice, size } from './format.js';
 import { dialog } from './forms.js';
 import { isOver } from './forward.js';
@@ -110,7 +110,7 @@ export function settlePortfolio(party, contract) {
     about: `Ends the portfolio by agreement at the curve, with ${change(last)} for you beyond what has been paid.`,
     fields: [lifetimeField()],
     async command(read) {
-      const now = unpaidOf(await call('GetContract', { party, id: contract.id }));
+      const now = unpaidOf(await call('GetContract', { party, id: contract.id }).catch(unsent));
       if (now !== last) throw new Error(`Nothing was sent, since the curve now gives you ${change(now)}. Go back, and press Settle again.`);
       return {
         settle: { contract: contract.id, gain: contract.end === 'FIRST' ? last : -last },

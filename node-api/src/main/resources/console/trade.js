@@ -2,7 +2,7 @@
 
 import { call, list } from './api.js';
 import { show } from './dom.js';
-import { doubtsOf } from './doubts.js';
+import { doubtsOf, unsent } from './doubts.js';
 import { clock, count, dollars, echoDollars, echoPrice, percent, price, readDollars, readLots, readNames, readPrice, readSpan, size, spanText, unitOf } from './format.js';
 import { caller } from './caller.js';
 import { dialog } from './forms.js';
@@ -63,7 +63,7 @@ export async function newTrade(party) {
     return true;
   };
   const open = async (read, output) => {
-    const trade = { ...(await readTrade(read)), reference: read('reference') };
+    const trade = { ...(await readTrade(read).catch(unsent)), reference: read('reference') };
     const doubts = await doubtsOf(party, [{ open: trade }], output);
     return doubts === 'shown' || execute(party, `The trade with ${trade.peer}`, [{
       open: { ...trade, confirm: doubts === 'ticked', ...(quoted.path === pathOf(read) && { accept_rate_ppm: quoted.accept_rate_ppm }) },
