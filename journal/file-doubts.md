@@ -1,5 +1,7 @@
 # Text in a file can raise a doubt, and only the user can lift one
 
+Since [a later rule](file-cells.md), a remark with no listed word stops its row too.
+
 ## The problem
 
 The reader tried to understand remarks and captions. It had patterns for what cancels, and more patterns for what takes that back. Models then opened

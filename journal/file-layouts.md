@@ -1,5 +1,7 @@
 # Cells that speak for themselves, and saved layouts
 
+[A later rule](file-cells.md) replaced the passing of unknown cells, and the reading of a midday as its own day.
+
 **The problem.** Lists of headings and words had failed in four releases, in both directions. A month under a heading that was on no list was never
 compared with its row ([roam-4](bugs/roam-4.md)). A harmless word that was on no list stopped a file for good ([roam-3](bugs/roam-3.md)). And two kinds of
 date were read by a guess ([roam-2](bugs/roam-2.md)). A model found these on real processes, with 16 clean exports and seven headings for a month.
