@@ -769,6 +769,9 @@ await check(async () => {
     });
     await execute('publisher', index, { post_fixings: { confirm: true, values: [{ index, date, value: 1_500_000, unit: 'TONNE' }] } });
     await post(0);
+    // Until a first curve counts, a trade is also weighed against the index.
+    const { height, params } = await api(nodeOf.publisher, 'GetNode', {});
+    await until('the curve counts', async () => (await api(nodeOf.charterer, 'GetNode', {})).height - height > params.lease_blocks / 12 + 1);
     const page = await signIn('charterer');
     await act(page, 'New trade', { ...trade('shipowner', index), index, month: `${year}-05`, own: '110,000' }, 'Open');
     const row = card(page, 'Positions').getByRole('row').filter({ hasText: index });
