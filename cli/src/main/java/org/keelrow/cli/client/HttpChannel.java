@@ -32,6 +32,8 @@ import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.Errors;
 import org.keelrow.api.v1.ErrorCode;
+import org.keelrow.api.v1.KeelrowGrpc;
+import org.keelrow.api.v1.NodeQuery;
 import org.keelrow.net.Causes;
 
 /**
@@ -129,7 +131,7 @@ final class HttpChannel extends Channel {
   }
 
   /** A proxy's own 200 may be empty, which is a valid message. Only the type tells them apart. */
-  private static InputStream answer(HttpURLConnection http, List<String> types) throws IOException {
+  private InputStream answer(HttpURLConnection http, List<String> types) throws IOException {
     if (http.getResponseCode() == HttpURLConnection.HTTP_OK
         && http.getContentType() instanceof String type
         && types.stream().anyMatch(type::startsWith)) {
@@ -137,6 +139,9 @@ final class HttpChannel extends Channel {
     }
     JsonNode error = errorOf(http);
     if (!error.path("code").isTextual() || !error.path("detail").isTextual()) {
+      if (http.getResponseCode() == HttpURLConnection.HTTP_NOT_FOUND) {
+        refuseIfItIsANode(http.getURL().getPath());
+      }
       throw new IOException(
           "%s answered with HTTP %d, and not as a node does"
               .formatted(http.getURL().getAuthority(), http.getResponseCode()));
@@ -144,6 +149,20 @@ final class HttpChannel extends Channel {
     throw Status.UNKNOWN
         .withDescription(error.path("code").asText() + ": " + error.path("detail").asText())
         .asRuntimeException();
+  }
+
+  /** Up to 0.9.0, a node answers a call that it lacks with a bare 404, as a proxy may. */
+  private void refuseIfItIsANode(String path) {
+    var getNode = KeelrowGrpc.getGetNodeMethod();
+    if (!path.endsWith(getNode.getFullMethodName())) {
+      var soon = CallOptions.DEFAULT.withDeadlineAfter(CONNECT_MS, TimeUnit.MILLISECONDS);
+      String name = post(getNode, soon, NodeQuery.getDefaultInstance()).getName();
+      throw Errors.toStatus(
+              ErrorCode.INVALID,
+              "%s runs an earlier release, which has no %s. Upgrade it, or use that release's command line"
+                  .formatted(name, path.substring(path.lastIndexOf('/') + 1)))
+          .asRuntimeException();
+    }
   }
 
   private static JsonNode errorOf(HttpURLConnection http) throws IOException {

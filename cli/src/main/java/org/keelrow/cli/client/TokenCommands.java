@@ -118,7 +118,7 @@ public final class TokenCommands {
                     Words.of(token.getRole()),
                     token.getExpiresAt().isEmpty() ? "never" : token.getExpiresAt(),
                     token.hasDailyLimit() ? Dollars.of(token.getDailyLimit()) : "",
-                    token.hasDailyLimit() ? Dollars.of(token.getAtRisk()) : "",
+                    token.hasAtRisk() ? Dollars.of(token.getAtRisk()) : "",
                     token.getLabel()));
     session.print(tokens, screen -> screen.show(table, "No tokens."));
   }

@@ -1,5 +1,7 @@
 package org.keelrow.node.api;
 
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
 import com.google.common.collect.MapMaker;
 import com.google.common.util.concurrent.RateLimiter;
 import com.linecorp.armeria.common.ExchangeType;
@@ -25,6 +27,8 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.keelrow.api.v1.AccessToken.Role;
+import org.keelrow.api.v1.KeelrowGrpc;
+import org.keelrow.net.Version;
 import org.keelrow.node.api.access.Access;
 import org.keelrow.node.api.access.Caller;
 import org.keelrow.node.api.access.Share;
@@ -44,6 +48,10 @@ final class Gate implements DecoratingHttpServiceFunction {
   private static final Logger LOG = LoggerFactory.getLogger(Gate.class);
   private static final double WARNINGS_A_SECOND = 0.1;
   private static final String CALLS = "/keelrow.v1.Keelrow/";
+  private static final Set<String> KNOWN =
+      KeelrowGrpc.getServiceDescriptor().getMethods().stream()
+          .map(method -> "/" + method.getFullMethodName())
+          .collect(toUnmodifiableSet());
   private static final List<String> PUBLIC = List.of("/", "/health", "/ready", "/docs", "/console");
   private static final AttributeKey<AtomicLong> BODY = AttributeKey.valueOf(Gate.class, "body");
 
@@ -187,6 +195,10 @@ final class Gate implements DecoratingHttpServiceFunction {
   private HttpRequest admit(ServiceRequestContext context, HttpRequest request) {
     Caller caller = tokens.authenticate(request.headers().get(HttpHeaderNames.AUTHORIZATION));
     connections.onToken(context, caller);
+    if (context.path().startsWith(CALLS) && !KNOWN.contains(context.path())) {
+      throw ApiError.invalid(
+          "this node runs " + Version.CURRENT + ", which has no such call. A later release may");
+    }
     int most = mostBytes(context.path());
     if (request.headers().contentLength() > most + FRAME_HEADER) {
       throw tooLarge(context.path());

@@ -2,12 +2,14 @@ package org.keelrow.node.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ForwardingSet;
 import io.grpc.MethodDescriptor;
 import io.grpc.stub.ClientCalls;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -16,6 +18,7 @@ import org.keelrow.api.v1.AccessToken;
 import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.KeelrowGrpc;
 import org.keelrow.api.v1.NodeQuery;
+import org.keelrow.api.v1.TokenQuery;
 import org.keelrow.net.Address;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.node.Host;
@@ -77,6 +80,44 @@ class LatestCopyTest extends ScriptedApiTestBase {
     host.state = Host.State.RESTORING;
     assertRefused(
         ErrorCode.NOT_READY, () -> client(secret).calls().getNode(NodeQuery.getDefaultInstance()));
+  }
+
+  @Test
+  void aTokensUseIsAbsentWhereItIsNotKnown() {
+    var trader = client(token("alice", AccessToken.Role.TRADING).getSecret()).calls();
+    assertThat(trader.getNode(NodeQuery.getDefaultInstance()).getCaller().hasAtRisk()).isTrue();
+
+    host.state = Host.State.RESTORING;
+
+    assertThat(trader.getNode(NodeQuery.getDefaultInstance()).getCaller().hasAtRisk()).isFalse();
+  }
+
+  @Test
+  void aCopyThatStopsServingAfterItLetTheCallInListsNoTokens() {
+    var _ = token("alice", AccessToken.Role.TRADING);
+    // The list asks which parties it hosts only after the gate.
+    host.hosted =
+        new ForwardingSet<>() {
+          @Override
+          protected Set<Integer> delegate() {
+            return Set.of(ScriptedHost.ALICE, ScriptedHost.BOB);
+          }
+
+          @Override
+          public boolean contains(@Nullable Object account) {
+            host.state = Host.State.FENCED;
+            return false;
+          }
+        };
+
+    assertRefused(
+        ErrorCode.NOT_READY, () -> operator.calls().listTokens(TokenQuery.getDefaultInstance()));
+  }
+
+  @Test
+  void aCallOfALaterReleaseIsRefusedAsANodeRefuses() throws Exception {
+    assertThat(http("/keelrow.v1.Keelrow/GetFuture", host.operatorToken(), "{}").body())
+        .contains("INVALID", "no such call");
   }
 
   private <Q, A> void callWithNothing(MethodDescriptor<Q, A> method) {

@@ -23,8 +23,10 @@ public record TokenCalls(Access access, Tokens tokens, TokenRecords records, Aud
             ? ""
             : access.names().nameOf(access.party(operator, wanted.getParty(), Role.OPERATOR));
     permit(operator, "create_token", wanted.toBuilder().setParty(party).build());
-    return recorded(
-        operator, "create_token", records.create(wanted.toBuilder().setParty(party).build()));
+    AccessToken made =
+        recorded(
+            operator, "create_token", records.create(wanted.toBuilder().setParty(party).build()));
+    return made.getRole() == Role.TRADING ? made.toBuilder().setAtRisk(0).build() : made;
   }
 
   public AccessToken update(Caller operator, AccessToken change) {
@@ -32,8 +34,13 @@ public record TokenCalls(Access access, Tokens tokens, TokenRecords records, Aud
     AccessToken token = ApiError.changing(() -> records.find(change.getId()));
     var named = change.toBuilder().setLabel(token.getLabel()).setRole(token.getRole());
     permit(operator, "update_token", named.setParty(token.getParty()).build());
-    return recorded(
-        operator, "update_token", withUse(ApiError.changing(() -> records.update(change))));
+    // Before the change, since a refusal after it would say that nothing was done.
+    AccessToken before = withUse(token);
+    var changed = ApiError.changing(() -> records.update(change)).toBuilder();
+    if (before.hasAtRisk()) {
+      changed.setAtRisk(before.getAtRisk());
+    }
+    return recorded(operator, "update_token", changed.build());
   }
 
   public AccessToken revoke(Caller operator, String id) {
@@ -84,9 +91,12 @@ public record TokenCalls(Access access, Tokens tokens, TokenRecords records, Aud
     }
   }
 
+  /** It is refused if this copy has stopped serving since the call was let in. */
   private AccessToken withUse(AccessToken token) {
     Caller caller = tokens.withId(token.getId());
-    return caller == null ? token : TradingLimits.withUse(access.host(), caller);
+    AccessToken shown = caller == null ? token : TradingLimits.withUse(access.host(), caller);
+    access.requireServing();
+    return shown;
   }
 
   private AccessToken recorded(Caller operator, String action, AccessToken token) {

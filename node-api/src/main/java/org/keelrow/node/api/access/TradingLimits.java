@@ -47,10 +47,10 @@ public record TradingLimits(Params params, boolean anyPrice) {
         new TradingLimits(host.network().params(), token.getAnyPrice())::weigh);
   }
 
-  /** The token with its use of its limit, which a node that does not serve yet leaves out. */
+  /** The token with its use of its limit, which is absent unless this copy has its party. */
   public static AccessToken withUse(Host host, Caller caller) {
     AccessToken token = caller.token();
-    if (!applyTo(caller) || host.health().state() != Host.State.SERVING) {
+    if (!applyTo(caller) || host.state() != Host.State.SERVING) {
       return token;
     }
     Integer account = host.directory().accountNamed(token.getParty());
