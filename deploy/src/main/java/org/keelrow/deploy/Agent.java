@@ -72,7 +72,7 @@ final class Agent implements AutoCloseable {
   }
 
   private void onFrame(Connection from, byte[] frame) {
-    worker.execute(() -> from.send(AgentCall.encode(answer(frame))));
+    worker.execute(() -> from.send(AgentCall.encode(answer(frame).readableBy(from.greeting()))));
   }
 
   private MachineReport answer(byte[] frame) {
@@ -82,7 +82,8 @@ final class Agent implements AutoCloseable {
       MachineReport report = MachineReport.of(site, settingsOf(site).listen.host());
       return call.begin() == null
           ? report
-          : new MachineReport(report.processes(), null, new Beginning(site).hasSeenTheLedger());
+          : new MachineReport(
+              report.processes(), report.failure(), new Beginning(site).hasSeenTheLedger());
     } catch (RuntimeException e) {
       LOG.warn("A call of the operator has failed", e);
       return new MachineReport(List.of(), requireNonNullElse(e.getMessage(), e.toString()));
@@ -102,7 +103,7 @@ final class Agent implements AutoCloseable {
     for (Served node : call.use()) {
       for (Home home : site.homes()) {
         if (home.isNode() && home.logId().equals(node.logId())) {
-          rewiring.use(home, node.keepers());
+          rewiring.relist(home, node.keepers());
           LOG.info("The operator has given {} the keepers {}", home.name(), node.keepers());
         }
       }

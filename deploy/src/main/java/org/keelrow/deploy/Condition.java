@@ -2,11 +2,13 @@ package org.keelrow.deploy;
 
 import static java.util.stream.Collectors.joining;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.admission.Guest;
 import org.keelrow.keeper.admission.OfferSettings;
 import org.keelrow.net.ConfigException;
@@ -17,6 +19,7 @@ import org.keelrow.net.OperatorsWord;
 import org.keelrow.net.Problem;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.net.ProcessConfig.Role;
+import org.keelrow.net.Standing;
 import org.keelrow.node.NodeData;
 import org.keelrow.node.NodeSettingsCheck;
 
@@ -25,12 +28,22 @@ import org.keelrow.node.NodeSettingsCheck;
  *
  * @param pid 0 while it is down, or runs in another container
  * @param version empty unless it answers
+ * @param standing null unless it is a node of 0.10.0 or later that answers
  */
-public record Condition(boolean runs, long pid, String version, List<Problem> problems) {
-  private static final List<String> WITHOUT_ITS_LOG =
-      List.of("fenced", "start_refused", OperatorsWord.NOT_BEGUN);
+public record Condition(
+    boolean runs,
+    long pid,
+    String version,
+    List<Problem> problems,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Standing standing) {
+  public Condition(boolean runs, long pid, String version, List<Problem> problems) {
+    this(runs, pid, version, problems, null);
+  }
 
   public static Condition of(Site site, Home home) {
+    if (Files.notExists(home.configFile()) && new Roster(site).missing().contains(home)) {
+      return new Condition(false, 0, "", List.of(Roster.MISSING));
+    }
     Condition own = own(site, home);
     return new StartObstacle(site).problem().map(own::with).orElse(own);
   }
@@ -53,7 +66,10 @@ public record Condition(boolean runs, long pid, String version, List<Problem> pr
               : "runs in another container or as another user, and does not answer here";
       Condition told =
           Monitor.ask(config)
-              .map(report -> new Condition(true, pid, report.version(), report.problems()))
+              .map(
+                  report ->
+                      new Condition(
+                          true, pid, report.version(), report.problems(), report.standing()))
               .orElseGet(() -> silent(true, pid, config, silence));
       return obstacle.map(told::with).orElse(told);
     }
@@ -82,21 +98,18 @@ public record Condition(boolean runs, long pid, String version, List<Problem> pr
         .allMatch(problem -> problem.kind() == Problem.Kind.STANDBY);
   }
 
-  /** Whether a node says that it writes its log, whatever faults its parties or files have. */
-  boolean serves() {
-    return !version.isEmpty()
-        && isSettled()
-        && !standsBy()
-        && problems.stream().map(Problem::cause).noneMatch(WITHOUT_ITS_LOG::contains);
-  }
-
+  /** Whether a node says that it is the standby, and ready to take over. */
   public boolean standsBy() {
     return problems.stream().anyMatch(problem -> problem.kind() == Problem.Kind.STANDBY);
   }
 
   /** Whether it waits for {@code up --begin}. */
   public boolean waitsToBegin() {
-    return problems.stream().anyMatch(problem -> problem.cause().equals(OperatorsWord.NOT_BEGUN));
+    return has(OperatorsWord.NOT_BEGUN);
+  }
+
+  boolean has(String cause) {
+    return problems.stream().anyMatch(problem -> problem.cause().equals(cause));
   }
 
   /** Whether it waits for nothing, so that only an operator would change its condition. */
@@ -118,7 +131,11 @@ public record Condition(boolean runs, long pid, String version, List<Problem> pr
 
   private Condition with(Problem more) {
     return new Condition(
-        runs, pid, version, Stream.concat(problems.stream(), Stream.of(more)).toList());
+        runs, pid, version, Stream.concat(problems.stream(), Stream.of(more)).toList(), standing);
+  }
+
+  Condition withoutStanding() {
+    return new Condition(runs, pid, version, problems);
   }
 
   /** What any process needs. Only a node's own environment may be able to read its keys. */

@@ -28,7 +28,7 @@ final class Probes implements AutoCloseable {
 
   /** Like 'keelrow status', it counts a standby as ready. */
   private synchronized void answerReady(HttpExchange exchange) throws IOException {
-    String whyNot = site.homes().stream().map(this::whyNotReady).collect(joining());
+    String whyNot = new Roster(site).expected().stream().map(this::whyNotReady).collect(joining());
     send(exchange, whyNot.isEmpty() ? 200 : 503, whyNot.isEmpty() ? "ready\n" : whyNot);
   }
 

@@ -7,7 +7,6 @@ import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,6 +16,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.keelrow.deploy.KeeperMoves.Keeper;
 import org.keelrow.deploy.MachineReport.Entry;
+import org.keelrow.deploy.NodeState.Copy;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.net.KeeperCount;
@@ -37,27 +37,10 @@ public final class Replan {
     }
   }
 
-  /** One copy of a node. */
-  public record Copy(Machine machine, Entry process) {
-    Served log() {
-      return process.logs().getFirst();
-    }
-
-    public boolean serves() {
-      return process.condition().serves();
-    }
-
-    boolean hasMoved() {
-      return serves()
-          && process.condition().problems().stream()
-              .noneMatch(problem -> problem.cause().equals("keeper_change"));
-    }
-  }
-
   private final Inventory inventory;
   private final Agents agents;
   private final List<Machine> machines;
-  private final Map<Fingerprint, Served> wanted = new LinkedHashMap<>();
+  private final Map<Fingerprint, List<Endpoint>> wanted = new LinkedHashMap<>();
   private Map<Machine, MachineReport> reports = Map.of();
 
   /** Asks each machine, and changes nothing. */
@@ -80,25 +63,43 @@ public final class Replan {
   public int begin() {
     addKeepers();
     choose();
-    call(machine -> new AgentCall(null, toServe(machine), List.of(), List.of()));
-    long changed = machines.stream().flatMap(machine -> toUse(machine).stream()).distinct().count();
-    call(machine -> new AgentCall(null, List.of(), toUse(machine), List.of()));
-    return (int) changed;
+    return tell();
   }
 
   /**
-   * Has dropped keepers forget the nodes that have moved.
+   * Tells whoever could not be told before, and has dropped keepers forget the nodes that have
+   * moved.
    *
-   * @return the others, each by the copy that serves if one does
+   * @return a sentence about each other node
    */
-  public List<Copy> advance() {
+  public List<String> advance() {
     call(_ -> AgentCall.REPORT);
-    List<Copy> nodes = copies().values().stream().map(Replan::leading).toList();
-    List<Served> moved = nodes.stream().filter(Copy::hasMoved).map(Copy::log).toList();
-    if (machines.stream().anyMatch(machine -> !toForget(machine, moved).isEmpty())) {
-      call(machine -> new AgentCall(null, List.of(), List.of(), toForget(machine, moved)));
+    if (!wanted.keySet().containsAll(nodes().stream().map(NodeState::logId).toList())) {
+      choose();
     }
-    return nodes.stream().filter(node -> !node.hasMoved()).toList();
+    var _ = tell();
+    List<String> left = new ArrayList<>();
+    List<Served> moved = new ArrayList<>();
+    for (NodeState node : nodes()) {
+      List<Endpoint> keepers = wanted.getOrDefault(node.logId(), List.of());
+      node.whyNotAt(keepers)
+          .ifPresentOrElse(left::add, () -> moved.add(node.leading().log().withKeepers(keepers)));
+    }
+    ask(machine -> new AgentCall(null, List.of(), List.of(), toForget(machine, moved)));
+    return left;
+  }
+
+  private int tell() {
+    List<Served> nodes =
+        nodes().stream()
+            .flatMap(node -> node.name().stream())
+            .flatMap(name -> Stream.ofNullable(wanted.get(name.logId())).map(name::withKeepers))
+            .toList();
+    ask(machine -> new AgentCall(null, toServe(machine, nodes), List.of(), List.of()));
+    long changed =
+        machines.stream().flatMap(machine -> toUse(machine, nodes).stream()).distinct().count();
+    ask(machine -> new AgentCall(null, List.of(), toUse(machine, nodes), List.of()));
+    return (int) changed;
   }
 
   /** How many nodes have keepers on these machines, but no copy. */
@@ -148,7 +149,7 @@ public final class Replan {
   }
 
   private void choose() {
-    Map<Fingerprint, List<Copy>> nodes = copies();
+    List<NodeState> nodes = nodes();
     var moves =
         new KeeperMoves(
             keepers(),
@@ -156,27 +157,29 @@ public final class Replan {
                 .map(card -> card.address().host())
                 .collect(toSet()),
             inventory.plannedKeepers(),
-            nodes.values().stream().map(node -> leading(node).log().keepers()).toList());
-    nodes.forEach(
-        (log, copies) -> {
-          Served now = leading(copies).log();
-          Set<Machine> own = copies.stream().map(Copy::machine).collect(toSet());
-          wanted.put(log, now.withKeepers(moves.listFor(now.keepers(), own)));
-        });
+            nodes.stream().map(node -> node.leading().log().keepers()).toList());
+    for (NodeState node : nodes) {
+      Set<Machine> own = node.copies().stream().map(Copy::machine).collect(toSet());
+      wanted.put(node.logId(), moves.listFor(node.leading().log().keepers(), own));
+    }
   }
 
-  private List<Served> toServe(Machine machine) {
-    return wanted.values().stream()
+  private List<Served> toServe(Machine machine, List<Served> nodes) {
+    return nodes.stream()
         .filter(node -> on(machine, Role.KEEPER).anyMatch(keeper -> isToBeTold(keeper, node)))
         .toList();
   }
 
   /** A keeper whose disk is lost asks those that its config names, so they must be the new ones. */
-  private static boolean isToBeTold(Entry keeper, Served node) {
+  static boolean isToBeTold(Entry keeper, Served node) {
     return Rewiring.lists(node.keepers(), keeper.card())
         && keeper.logs().stream()
-            .filter(known -> known.logId().equals(node.logId()))
+            .filter(known -> isSame(known, node))
             .noneMatch(known -> peersOf(keeper, known).equals(peersOf(keeper, node)));
+  }
+
+  private static boolean isSame(Served one, Served other) {
+    return one.logId().equals(other.logId()) && one.fingerprint().equals(other.fingerprint());
   }
 
   private static Set<Endpoint> peersOf(Entry keeper, Served node) {
@@ -185,25 +188,32 @@ public final class Replan {
         .collect(toSet());
   }
 
-  private List<Served> toUse(Machine machine) {
-    return on(machine, Role.NODE)
-        .map(node -> node.logs().getFirst())
-        .flatMap(
-            now ->
-                Stream.ofNullable(wanted.get(now.logId()))
-                    .filter(next -> !next.keepers().equals(now.keepers())))
+  /** An agent of 0.9.0 gives its keepers the identity of each copy whose list it changes. */
+  private List<Served> toUse(Machine machine, List<Served> nodes) {
+    List<Served> here = on(machine, Role.NODE).map(node -> node.logs().getFirst()).toList();
+    return nodes.stream()
+        .filter(
+            node ->
+                here.stream()
+                    .anyMatch(now -> isSame(now, node) && !now.keepers().equals(node.keepers())))
         .toList();
   }
 
+  /** By the identities that its keepers have, which may have been replaced since. */
   private List<Fingerprint> toForget(Machine machine, List<Served> moved) {
     List<Entry> keepers = on(machine, Role.KEEPER).toList();
-    Set<Fingerprint> served =
-        keepers.stream().flatMap(one -> one.logs().stream()).map(Served::logId).collect(toSet());
-    return moved.stream()
-        .filter(node -> served.contains(node.logId()))
-        .filter(
-            node -> keepers.stream().noneMatch(one -> Rewiring.lists(node.keepers(), one.card())))
+    Set<Fingerprint> dropped =
+        moved.stream()
+            .filter(
+                node ->
+                    keepers.stream().noneMatch(one -> Rewiring.lists(node.keepers(), one.card())))
+            .map(Served::logId)
+            .collect(toSet());
+    return keepers.stream()
+        .flatMap(one -> one.logs().stream())
+        .filter(known -> dropped.contains(known.logId()))
         .map(Served::fingerprint)
+        .distinct()
         .toList();
   }
 
@@ -213,18 +223,32 @@ public final class Replan {
         .toList();
   }
 
-  private Map<Fingerprint, List<Copy>> copies() {
+  private List<NodeState> nodes() {
+    Map<Fingerprint, List<Served>> atKeepers =
+        machines.stream()
+            .flatMap(machine -> on(machine, Role.KEEPER))
+            .flatMap(keeper -> keeper.logs().stream())
+            .collect(groupingBy(Served::logId));
     return machines.stream()
         .flatMap(machine -> on(machine, Role.NODE).map(node -> new Copy(machine, node)))
-        .collect(groupingBy(copy -> copy.log().logId(), LinkedHashMap::new, toList()));
-  }
-
-  private static Copy leading(List<Copy> copies) {
-    return Collections.max(copies, Comparator.comparing(Copy::serves));
+        .collect(groupingBy(copy -> copy.log().logId(), LinkedHashMap::new, toList()))
+        .entrySet()
+        .stream()
+        .map(
+            each ->
+                new NodeState(each.getValue(), atKeepers.getOrDefault(each.getKey(), List.of())))
+        .toList();
   }
 
   private Stream<Entry> on(Machine machine, Role role) {
     return requireNonNull(reports.get(machine)).all(role);
+  }
+
+  /** Calls nobody if there is nothing to edit. */
+  private void ask(Function<Machine, AgentCall> edits) {
+    if (!machines.stream().map(edits).allMatch(AgentCall.REPORT::equals)) {
+      call(edits);
+    }
   }
 
   private void call(Function<Machine, AgentCall> calls) {
@@ -235,7 +259,7 @@ public final class Replan {
             .map(each -> "%s (%s)".formatted(each.getKey().name(), each.getValue().failure()))
             .collect(joining(", "));
     if (!failures.isEmpty()) {
-      throw new Unanswered("There is no report from " + failures + ".");
+      throw new Unanswered("There is no whole report from " + failures + ".");
     }
   }
 }

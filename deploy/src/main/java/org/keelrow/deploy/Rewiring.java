@@ -101,12 +101,23 @@ public record Rewiring(Site site) {
         site,
         () -> {
           List<Home> serving = addServed(node.asServed().withKeepers(keepers));
-          ProcessConfig config = node.config();
-          new NodeData(config.data()).beforeLeaving(config.keepers());
-          save(node, with(config, config.ledger(), keepers, config.serves()));
-          moveNewLog(node);
+          var _ = saveList(node, keepers);
           return serving;
         });
+  }
+
+  /** Only gives it the list. The copy may have an identity that was replaced. */
+  void relist(Home node, List<Endpoint> keepers) {
+    checkKeepers(keepers);
+    var _ = EditLock.during(site, () -> saveList(node, keepers));
+  }
+
+  private Home saveList(Home node, List<Endpoint> keepers) {
+    ProcessConfig config = node.config();
+    new NodeData(config.data()).beforeLeaving(config.keepers());
+    save(node, with(config, config.ledger(), keepers, config.serves()));
+    moveNewLog(node);
+    return node;
   }
 
   /** Finishes each {@link #use} that was cut short. It must come before any keeper here starts. */

@@ -129,10 +129,11 @@ public final class Supervisor {
     }
   }
 
-  private void checkThatItCanStart() {
+  private void leaveNotes() {
     try {
       new StartObstacle(site).update();
-    } catch (UncheckedIOException e) {
+      new Roster(site).update();
+    } catch (UncheckedIOException | ConfigException e) {
       complaints.warn("{}", e.getMessage());
     }
   }
@@ -150,7 +151,7 @@ public final class Supervisor {
 
   private void tick() {
     if (ticks++ % TICKS_BETWEEN_CHECKS == 0) {
-      checkThatItCanStart();
+      leaveNotes();
       startAgent();
     }
     List<Home> homes = site.homes();

@@ -2,6 +2,7 @@ package org.keelrow.net;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.net.httpserver.HttpExchange;
@@ -22,6 +23,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -49,12 +51,21 @@ public final class Monitor implements AutoCloseable {
     System.setProperty("sun.net.httpserver.maxRspTime", "30");
   }
 
-  /** What a process says of itself at {@code /status}. */
-  public record Report(String name, String version, List<Problem> problems) {}
+  /**
+   * What a process says of itself at {@code /status}.
+   *
+   * @param standing only a node has one, from 0.10.0 on
+   */
+  public record Report(
+      String name,
+      String version,
+      List<Problem> problems,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Standing standing) {}
 
   private final ProcessConfig config;
   private final Problems problems;
   private final Consumer<Scrape> metrics;
+  private final Supplier<@Nullable Standing> standing;
   private final HttpServer server;
 
   /** Keeps trying the disk, so that the first to ask hears of a stall. */
@@ -63,7 +74,12 @@ public final class Monitor implements AutoCloseable {
           Thread.ofPlatform().name("disk-watch").daemon().factory());
 
   private Monitor(
-      ProcessConfig config, Problems problems, Consumer<Scrape> metrics, HttpServer server) {
+      ProcessConfig config,
+      Problems problems,
+      Consumer<Scrape> metrics,
+      Supplier<@Nullable Standing> standing,
+      HttpServer server) {
+    this.standing = standing;
     this.config = config;
     this.problems = problems;
     this.metrics = metrics;
@@ -86,12 +102,22 @@ public final class Monitor implements AutoCloseable {
       Problems problems,
       Consumer<Scrape> metrics,
       @Nullable UnaryOperator<String> words) {
+    return start(config, problems, metrics, words, () -> null);
+  }
+
+  /** The same, for a node. */
+  public static Monitor start(
+      ProcessConfig config,
+      Problems problems,
+      Consumer<Scrape> metrics,
+      @Nullable UnaryOperator<String> words,
+      Supplier<@Nullable Standing> standing) {
     Address address = Objects.requireNonNullElse(config.monitor(), Address.loopback(0));
     problems.watch(() -> DiskSpace.problem(config));
     NetworkProblems.OF_PROCESS.reportTo(problems, config.listen());
     try {
       InetSocketAddress own = address.forListening();
-      var monitor = new Monitor(config, problems, metrics, HttpServer.create(own, 0));
+      var monitor = new Monitor(config, problems, metrics, standing, HttpServer.create(own, 0));
       monitor.server.setExecutor(Thread::startVirtualThread);
       monitor.server.createContext("/", monitor::answer);
       if (words != null) {
@@ -151,7 +177,7 @@ public final class Monitor implements AutoCloseable {
           send(exchange, why.isEmpty() ? 200 : 503, TEXT, (why.isEmpty() ? "ready" : why) + "\n");
         }
         case "/status" -> {
-          var report = new Report(config.name(), Version.CURRENT, problems.now());
+          var report = new Report(config.name(), Version.CURRENT, problems.now(), standing.get());
           send(exchange, 200, "application/json", JSON.writeValueAsString(report));
         }
         case "/usage" -> {

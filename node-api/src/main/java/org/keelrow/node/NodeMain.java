@@ -94,7 +94,8 @@ public final class NodeMain implements AutoCloseable {
     portIsFree.get();
     ApiServer api = ApiServer.start(node);
     Monitor monitor =
-        Monitor.start(node.config(), node.problems(), _ -> {}, node.permissions()::hear);
+        Monitor.start(
+            node.config(), node.problems(), _ -> {}, node.permissions()::hear, node::standing);
     try {
       started.get();
     } catch (ExecutionException e) {

@@ -48,8 +48,8 @@ final class Checkup implements AutoCloseable {
     thread.start();
   }
 
-  boolean lacksKey() {
-    return parties.missingKeys() != null;
+  boolean isUnfit() {
+    return parties.isUnfit();
   }
 
   void useStandby(@Nullable Address other) {

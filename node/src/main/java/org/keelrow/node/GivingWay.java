@@ -15,13 +15,13 @@ final class GivingWay {
   private final Saver saver;
   private final Peers peers;
   private final Backoff backoff;
-  private final BooleanSupplier lacksKey;
+  private final BooleanSupplier lacksKeyOrRules;
   private int turnsUnfit;
   private int turnsWithNoQuorum;
   private boolean hasNotedIsolation;
 
-  GivingWay(Host host, Saver saver, Peers peers, Backoff backoff, BooleanSupplier lacksKey) {
-    this.lacksKey = lacksKey;
+  GivingWay(Host host, Saver saver, Peers peers, Backoff backoff, BooleanSupplier lacksKeyOrRules) {
+    this.lacksKeyOrRules = lacksKeyOrRules;
     this.host = host;
     this.saver = saver;
     this.peers = peers;
@@ -41,7 +41,9 @@ final class GivingWay {
     boolean hasRelief = saver.standby() == StandbyState.READY;
     boolean isUnfit =
         hasRelief
-            && (!saver.seesLedger() || lacksKey.getAsBoolean() || DiskSpace.isFull(host.config()));
+            && (!saver.seesLedger()
+                || lacksKeyOrRules.getAsBoolean()
+                || DiskSpace.isFull(host.config()));
     if (isUnfit && turnsUnfit * 1000L >= backoff.waitMillis(FollowedLog.steadyMillis())) {
       // It goes on until it is fenced, since the standby may yet fail.
       saver.resign();

@@ -98,6 +98,11 @@ public interface Host {
     return 0;
   }
 
+  /** The latest epoch that it has heard of while it stands by, or else 0. */
+  default long othersEpoch() {
+    return 0;
+  }
+
   /**
    * Stops serving, and waits a moment for the standby to begin.
    *

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,6 +20,7 @@ import org.keelrow.keeper.client.KeeperLog;
 import org.keelrow.keeper.client.LastSave;
 import org.keelrow.keeper.client.StandbyState;
 import org.keelrow.keeper.client.Takeover;
+import org.keelrow.keeper.quorum.Membership;
 import org.keelrow.keeper.quorum.Standby;
 import org.keelrow.keeper.seal.LogKey;
 import org.keelrow.keeper.seal.Signatures;
@@ -32,6 +34,7 @@ import org.keelrow.net.Identity;
 import org.keelrow.net.Problem;
 import org.keelrow.net.Problems;
 import org.keelrow.net.ProcessConfig;
+import org.keelrow.net.Standing;
 import org.keelrow.net.Transport;
 import org.keelrow.node.history.History;
 import org.keelrow.node.history.Packer;
@@ -275,13 +278,13 @@ public final class Node implements Host, AutoCloseable {
             () -> keepers,
             standbyView::isFresh,
             history::couldLead,
-            new StandbyFitness(this, cache, Set.copyOf(signers.keySet()))::obstacle,
+            new StandbyFitness(this, cache, Set.copyOf(signers.keySet())),
             config.standby() == null
                 ? _ -> data.wasRestored()
                 : new Relief(data, cache, peers)::isDue,
             () -> new Preload(network.params(), cache, forParties, invitations),
             System::nanoTime);
-    this.givingWay = new GivingWay(this, saver, peers, tenure.backoff(), checkup::lacksKey);
+    this.givingWay = new GivingWay(this, saver, peers, tenure.backoff(), checkup::isUnfit);
     this.pairing = new Pairing(this, data, saver);
     problems.watch(pairing::problem);
     useStandby(config.standby());
@@ -425,6 +428,26 @@ public final class Node implements Host, AutoCloseable {
   @Override
   public long epoch() {
     return state.get() == State.SERVING ? saver.epoch() : 0;
+  }
+
+  @Override
+  public long othersEpoch() {
+    return standingBy.othersEpoch().orElse(0);
+  }
+
+  Standing standing() {
+    if (state.get() == State.SERVING && saver.hasQuorum()) {
+      Membership saved = saver.keepers();
+      List<Endpoint> settled = saved.next().isEmpty() ? saved.keepers() : List.of();
+      return new Standing(
+          Standing.Duty.SERVING,
+          saver.epoch(),
+          peers.self(),
+          settled.stream().map(Endpoint::fingerprint).toList());
+    }
+    OptionalLong others = standingBy.othersEpoch();
+    Standing.Duty duty = others.isPresent() ? Standing.Duty.STANDBY : Standing.Duty.NONE;
+    return new Standing(duty, others.orElse(0), peers.self(), List.of());
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.net.Problem;
@@ -20,7 +21,6 @@ import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Store;
-import org.keelrow.rules.StandardRules;
 
 /**
  * Looks for parties that cannot act although their node runs: for want of a key, rules or money.
@@ -28,7 +28,7 @@ import org.keelrow.rules.StandardRules;
 final class PartyChecks {
   private static final int ASKED_A_TURN = 200;
   private static final int NAMED = 3;
-  private static final Set<Phase> OVER = Set.of(Phase.INVITED, Phase.ENDED, Phase.FAILED);
+  static final Set<Phase> OVER = Set.of(Phase.INVITED, Phase.ENDED, Phase.FAILED);
 
   private final Host host;
   private final Submitter parties;
@@ -38,6 +38,7 @@ final class PartyChecks {
   private final Set<Integer> keyless = ConcurrentHashMap.newKeySet();
   private final Set<Integer> shortOfFees = ConcurrentHashMap.newKeySet();
   private final List<Integer> toAsk = new ArrayList<>();
+  private volatile @Nullable Problem missingRules;
 
   /**
    * @param keys how many the node was given
@@ -51,13 +52,9 @@ final class PartyChecks {
 
   /** Once the parties are loaded, finds those that were left out and begins to report. */
   void start(Store store) {
-    for (int account : Records.accounts(store)) {
-      if (!host.accounts().contains(account)
-          && hasMoneyAtStake(new Views(account, host.network(), store))) {
-        keyless.add(account);
-      }
-    }
-    findMissingRules(store);
+    keyless.addAll(keyless(host, store, host.accounts()::contains));
+    missingRules = new MissingRules(host, store).problem("holds");
+    host.problems().watch(() -> missingRules);
     noteAddresses();
     host.problems().watch(this::missingKeys).watch(this::unlistedKeys).watch(this::fees);
   }
@@ -88,35 +85,20 @@ final class PartyChecks {
     }
   }
 
-  /** Reads contracts only if the ledger knows a kind that this program lacks. */
-  private void findMissingRules(Store store) {
-    Set<String> lacking = new TreeSet<>(host.directory().edition().contracts());
-    StandardRules.BOOK.latest().contracts().forEach(lacking::remove);
-    Set<String> needed = new TreeSet<>();
-    for (int account : lacking.isEmpty() ? Set.<Integer>of() : host.accounts()) {
-      new Views(account, host.network(), store)
-          .contracts(
-              Hash.ZERO,
-              contract -> {
-                if (!OVER.contains(contract.phase())
-                    && lacking.contains(contract.terms().rules())) {
-                  needed.add(contract.terms().rules());
-                }
-                return true;
-              });
-    }
-    if (!needed.isEmpty()) {
-      host.problems()
-          .raise(
-              Problem.fault(
-                  "rules_missing",
-                  "holds contracts of "
-                      + String.join(", ", needed)
-                      + ", and has no jar with their rules"));
-    }
+  /** Whether another copy of the node could do what this one cannot. */
+  boolean isUnfit() {
+    return missingKeys() != null || missingRules != null;
   }
 
-  @Nullable Problem missingKeys() {
+  /** The accounts with money at stake for which a copy has no key. */
+  static List<Integer> keyless(Host host, Store store, Predicate<Integer> hasKey) {
+    return Records.accounts(store).stream()
+        .filter(hasKey.negate())
+        .filter(account -> hasMoneyAtStake(new Views(account, host.network(), store)))
+        .toList();
+  }
+
+  private @Nullable Problem missingKeys() {
     keyless.removeIf(host.accounts()::contains);
     if (!keyless.isEmpty()) {
       return Problem.fault(
@@ -182,7 +164,7 @@ final class PartyChecks {
     return listing == null ? "account " + account : listing.profile().name();
   }
 
-  static boolean hasMoneyAtStake(Views party) {
+  private static boolean hasMoneyAtStake(Views party) {
     boolean[] none = {true};
     party.channels(0, channel -> none[0] &= channel.status().closed());
     party.contracts(Hash.ZERO, contract -> none[0] &= OVER.contains(contract.phase()));

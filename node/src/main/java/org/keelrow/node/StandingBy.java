@@ -2,6 +2,7 @@ package org.keelrow.node;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
@@ -33,12 +34,22 @@ final class StandingBy implements FollowedLog.Copy {
   private static final Problem READY =
       new Problem(Problem.Kind.STANDBY, "standby", "is the standby, and ready to take over");
 
+  /** Whether this copy could work if it served. */
+  interface Fitness {
+    /** Once it has the records and the directory. */
+    @Nullable Problem obstacle();
+
+    default void onWrites(List<Write> applied) {}
+
+    default void onReplaced() {}
+  }
+
   private final Tenure tenure;
   private final boolean isPaired;
   private final Supplier<List<Endpoint>> keepers;
   private final BooleanSupplier seesLedger;
   private final BooleanSupplier hasHistory;
-  private final Supplier<@Nullable Problem> obstacle;
+  private final Fitness fitness;
   private final LongPredicate isToRelieve;
   private final Supplier<Preload> loader;
   private final LongSupplier clock;
@@ -49,6 +60,7 @@ final class StandingBy implements FollowedLog.Copy {
   private boolean isWarm;
 
   private volatile @Nullable Problem problem;
+  private volatile OptionalLong othersEpoch = OptionalLong.empty();
   private long endedNanos;
   private boolean isChecked;
   private long checkedNanos;
@@ -62,7 +74,7 @@ final class StandingBy implements FollowedLog.Copy {
       Supplier<List<Endpoint>> keepers,
       BooleanSupplier seesLedger,
       BooleanSupplier hasHistory,
-      Supplier<@Nullable Problem> obstacle,
+      Fitness fitness,
       LongPredicate isToRelieve,
       Supplier<Preload> loader,
       LongSupplier nanos) {
@@ -71,7 +83,7 @@ final class StandingBy implements FollowedLog.Copy {
     this.keepers = keepers;
     this.seesLedger = seesLedger;
     this.hasHistory = hasHistory;
-    this.obstacle = obstacle;
+    this.fitness = fitness;
     this.isToRelieve = isToRelieve;
     this.loader = loader;
     this.clock = nanos;
@@ -96,12 +108,18 @@ final class StandingBy implements FollowedLog.Copy {
       return due;
     } finally {
       problem = null;
+      othersEpoch = OptionalLong.empty();
     }
   }
 
   /** What it is doing, or null if that is no more than a usual start. */
   @Nullable Problem problem() {
     return problem;
+  }
+
+  /** The latest epoch that it has heard of, while it is another copy's turn. */
+  OptionalLong othersEpoch() {
+    return othersEpoch;
   }
 
   /** When its takeover began, or else its boot. */
@@ -156,10 +174,12 @@ final class StandingBy implements FollowedLog.Copy {
     }
     isWarm = preload != null && (isWarm || hasHistory.getAsBoolean());
     Standby standby = follower.standby();
-    Problem unfit = isWarm && seesLedger() ? obstacle.get() : null;
+    Problem unfit = isWarm && seesLedger() ? fitness.obstacle() : null;
     boolean isFit = isWarm && unfit == null;
     boolean isWanted = isToRelieve.test(standby.latestEpoch());
     standby.call(isWanted && (!isPaired || (isFit && follower.keepsUp())));
+    othersEpoch =
+        standby.standsBy() ? OptionalLong.of(standby.latestEpoch()) : OptionalLong.empty();
     if (standby.standsBy()) {
       problem = unfit != null ? unfit : describe(follower, isWanted);
     } else if (clock.getAsLong() - complainAt >= 0) {
@@ -182,12 +202,14 @@ final class StandingBy implements FollowedLog.Copy {
       apply.run();
     } else {
       preload.onWrites(writes, apply);
+      fitness.onWrites(writes);
     }
   }
 
   @Override
   public void onReplaced() {
     preload = null;
+    fitness.onReplaced();
   }
 
   private Problem describe(LogFollower follower, boolean isWanted) {

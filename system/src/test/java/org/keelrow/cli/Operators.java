@@ -33,9 +33,11 @@ import org.keelrow.deploy.Layout;
 import org.keelrow.deploy.Machine;
 import org.keelrow.deploy.Ports;
 import org.keelrow.deploy.Resources;
+import org.keelrow.deploy.RunLock;
 import org.keelrow.deploy.Site;
 import org.keelrow.net.Address;
 import org.keelrow.net.Endpoint;
+import org.keelrow.net.Standing;
 import org.keelrow.protocol.chain.Params;
 
 /**
@@ -279,6 +281,35 @@ final class Operators implements AutoCloseable {
           .containsExactlyInAnyOrderElementsOf(
               member.keepers.stream().map(Home::endpoint).toList());
     }
+  }
+
+  /** Once 'status' passes, the copy that serves is killed and kept down, and the other must pay. */
+  void checkThatEachStandbyTakesOver() throws Exception {
+    for (Member member : members) {
+      List<Home> copies = member.machine.homes();
+      if (copies.size() > 1) {
+        insist(member.machine, "status");
+        List<Home> serving = copies.stream().filter(copy -> serves(member.machine, copy)).toList();
+        assertThat(serving).hasSize(1);
+        Home victim = serving.getFirst();
+        ProcessHandle process = RunLock.process(member.machine, victim).orElseThrow();
+        process.destroyForcibly();
+        Path held = Files.move(victim.configFile(), victim.folder().resolve("held.toml"));
+        process.onExit().join();
+        Member payee = members.get((members.indexOf(member) + 1) % members.size());
+        insist(
+            member.machine,
+            "transfer %s 1 --request-id k%d --as %s"
+                .formatted(payee.name, member.saves, member.name));
+        Files.move(held, victim.configFile());
+        awaitRest();
+      }
+    }
+  }
+
+  private static boolean serves(Site machine, Home copy) {
+    return Condition.of(machine, copy).standing() instanceof Standing its
+        && its.duty() == Standing.Duty.SERVING;
   }
 
   /** Until all that runs is ready, and each member's keepers all hold its log, on or off. */

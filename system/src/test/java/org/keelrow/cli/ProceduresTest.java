@@ -171,11 +171,24 @@ class ProceduresTest extends OnAMachineTestBase {
     keelrow("keys new-identity others").done();
   }
 
-  private void aNodeThatLacksTheJarIsNotReady() throws IOException {
+  private void aNodeThatLacksTheJarIsNotReady() throws Exception {
     Path away = Files.move(folder.resolve("rules"), folder.resolve("away"));
     assertThat(keelrow("restart alice").failed(4)).contains("holds contracts of deposit.1");
     Files.move(away, folder.resolve("rules"));
     keelrow("restart alice").done();
+
+    // Only the standby starts without the jar.
+    Files.move(folder.resolve("rules"), away);
+    keelrow("standby alice --listen %s --api %s".formatted(ports.next(), ports.next())).done();
+    awaitStatus(4, "alice-standby is the standby, holds contracts of deposit.1");
+    Files.move(away, folder.resolve("rules"));
+    Home alice = new Site(folder).home("alice");
+    takeAway(alice);
+    awaitStatus(4, "alice-standby holds contracts of deposit.1");
+    bringBack(alice);
+    awaitStatus(4, "alice-standby is the standby, holds contracts of deposit.1");
+    takeAway(new Site(folder).home("alice-standby"));
+    awaitStatus(0, "[standby_away]");
   }
 
   private void buildTheExampleJar() throws IOException {

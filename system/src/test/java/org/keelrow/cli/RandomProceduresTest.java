@@ -53,6 +53,7 @@ class RandomProceduresTest {
         carryOut(procedure, network, guest, random);
         network.awaitRest();
         network.checkThatAllPay();
+        network.checkThatEachStandbyTakesOver();
       }
 
       network.stopEverything();
@@ -61,6 +62,7 @@ class RandomProceduresTest {
       network.startTheMembers();
       network.awaitRest();
       network.checkThatAllPay();
+      network.checkThatEachStandbyTakesOver();
     }
   }
 

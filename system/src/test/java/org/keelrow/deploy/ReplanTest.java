@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -17,9 +19,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.net.Address;
 import org.keelrow.net.Endpoint;
+import org.keelrow.net.Fingerprint;
 import org.keelrow.net.Identity;
 import org.keelrow.net.Problem;
-import org.keelrow.net.ProcessConfig.Role;
 import org.keelrow.net.ProcessConfig.Served;
 import org.keelrow.protocol.chain.Params;
 
@@ -121,22 +123,63 @@ class ReplanTest {
   }
 
   @Test
-  void aNodeHasMovedWhateverFaultsItsPartiesHave() {
-    Problem fees = Problem.fault("fees", "");
+  void aCopyWithAnotherIdentityGivesItToNoKeeperAndTakesItFromNone() {
+    plan("aaabbbccc", 6);
+    Home standby =
+        homes(_ -> true).filter(one -> one.name().endsWith("standby")).findFirst().orElseThrow();
+    Fingerprint log = standby.logId();
+    Identity stale = Identity.generate();
+    stale.write(standby.identityFile());
+    Site site = new Site(standby.folder().resolve(".."));
+    List<Endpoint> keepers =
+        Stream.concat(
+                new Rewiring(site).keepers().stream().map(Home::card),
+                standby.config().keepers().stream())
+            .distinct()
+            .limit(4)
+            .toList();
+    List<Served> before = servedWith(log);
 
-    assertThat(copyWith(fees).hasMoved()).isTrue();
-    assertThat(copyWith(fees, Problem.warning("keeper_change", "")).hasMoved()).isFalse();
-    assertThat(copyWith(Problem.fault("start_refused", "")).serves()).isFalse();
-    assertThat(copyWith(Problem.fault("fenced", "")).serves()).isFalse();
-    assertThat(copyWith(Problem.waitingFor("keepers", "")).serves()).isFalse();
+    replan(machine -> !machine.site().equals("c") || site.equals(sites.get(machine)));
+    assertThat(servedWith(log)).isEqualTo(before);
+
+    try (Agents agents = new Agents(inventory())) {
+      var use = List.of(standby.asServed().withKeepers(keepers));
+      agents.call(sites.keySet(), _ -> new AgentCall(null, List.of(), use, List.of()));
+    }
+    assertThat(new Rewiring(site).keepers()).isNotEmpty();
+    assertThat(standby.config().keepers()).isEqualTo(keepers);
+    assertThat(servedWith(log)).isEqualTo(before);
   }
 
-  private static Replan.Copy copyWith(Problem... problems) {
-    Endpoint card = new Endpoint(Address.loopback(100), Identity.generate().fingerprint());
-    Condition condition = new Condition(true, 1, "0.8.0", List.of(problems));
-    return new Replan.Copy(
-        Machine.parse("127.0.0.1:100", 1, 4),
-        new MachineReport.Entry("node", Role.NODE, card, List.of(), condition));
+  private List<Served> servedWith(Fingerprint log) {
+    return homes(_ -> true)
+        .flatMap(home -> home.config().serves().stream())
+        .filter(node -> node.logId().equals(log))
+        .toList();
+  }
+
+  @Test
+  void aMachineWhoseNodesVolumeIsNotMountedSaysSoAndNothingMoves() throws IOException {
+    plan("aaaa", 4);
+    Home node = homes(_ -> true).filter(Home::isNode).findFirst().orElseThrow();
+    Site site = new Site(node.folder().resolve(".."));
+    Roster roster = new Roster(site);
+    roster.update();
+    Files.createDirectory(site.folder().resolve("backups"));
+    assertThat(roster.expected()).isEqualTo(site.homes());
+
+    Files.move(node.folder(), folder.resolve("volume"));
+    Files.createDirectory(node.folder());
+
+    assertThat(roster.expected()).contains(node);
+    assertThat(Condition.of(site, node).problems()).map(Problem::cause).contains("folder_empty");
+    assertThatThrownBy(() -> replan(_ -> true)).hasMessageContaining(node.name() + " has run here");
+
+    Files.delete(node.folder());
+    assertThat(roster.expected()).doesNotContain(node);
+    Files.createSymbolicLink(node.folder(), folder.resolve("nowhere"));
+    assertThat(roster.expected()).contains(node);
   }
 
   /** Each letter is a host in that site. */

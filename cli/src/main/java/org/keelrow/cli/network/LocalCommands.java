@@ -22,6 +22,7 @@ import org.keelrow.deploy.Inventory;
 import org.keelrow.deploy.LocalApi;
 import org.keelrow.deploy.Ports;
 import org.keelrow.deploy.Readiness;
+import org.keelrow.deploy.Roster;
 import org.keelrow.deploy.RunLock;
 import org.keelrow.deploy.Site;
 import org.keelrow.ledger.client.Census;
@@ -211,23 +212,28 @@ public final class LocalCommands {
     }
     Site site = folder.existing();
     List<State> states = states(site);
-    Optional<Census> census = census(site, states);
+    Optional<Home> replica = servingReplica(site, states);
+    Optional<Census> census = replica.flatMap(own -> Releases.ask(site, own));
     if (json) {
       Map<String, Object> report = new LinkedHashMap<>(Map.of("processes", states));
       census.ifPresent(known -> report.put("releases", known));
       printJson(report, screen);
     } else {
       show(states, screen);
-      census.map(Releases::new).ifPresent(releases -> releases.show(screen));
+      census.ifPresent(
+          known -> new Releases(known).show(screen, seatsKnownTo(replica.orElseThrow())));
     }
     return exit(states);
   }
 
-  private static Optional<Census> census(Site site, List<State> states) {
+  private static Optional<Home> servingReplica(Site site, List<State> states) {
     return site.homes().stream()
         .filter(home -> states.stream().anyMatch(state -> state.isServingReplica(home)))
-        .findFirst()
-        .flatMap(replica -> Releases.ask(site, replica));
+        .findFirst();
+  }
+
+  private static int seatsKnownTo(Home replica) {
+    return KnownSeats.of(replica.config()).seats().replicas().size();
   }
 
   private static void printJson(Object value, Screen screen) throws JsonProcessingException {
@@ -243,7 +249,7 @@ public final class LocalCommands {
   }
 
   private static List<State> states(Site site) {
-    return site.homes().stream().map(home -> state(site, home)).toList();
+    return new Roster(site).expected().stream().map(home -> state(site, home)).toList();
   }
 
   private static State state(Site site, Home home) {

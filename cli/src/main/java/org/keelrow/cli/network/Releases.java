@@ -33,8 +33,12 @@ record Releases(Census census) {
     }
   }
 
-  /** It says nothing while all run one release, whose edition is in force. */
-  void show(Screen screen) {
+  /**
+   * It says nothing while all run one release, whose edition is in force.
+   *
+   * @param seats how many replicas the ledger has
+   */
+  void show(Screen screen, int seats) {
     int next =
         census.groups().stream()
             .filter(group -> group.role() == Role.LEDGER)
@@ -58,21 +62,34 @@ record Releases(Census census) {
               .formatted(census.inForce(), listed(tooOld)));
     }
     if (next > census.inForce()) {
-      String cost = costOf(next);
-      screen.say(
-          "Edition %d is in force. ".formatted(census.inForce())
-              + (!cost.isEmpty()
-                  ? cost
-                  : census.settled()
-                      ? "Finalising edition %d with 'keelrow replica upgrade' would leave nobody behind that runs."
-                          .formatted(next)
-                      : "A replica has just started, so some processes may be missing here."));
+      screen.say("Edition %d is in force. %s".formatted(census.inForce(), outlook(next, seats)));
       if (census.away().count() > 0 && !census.mayBeUndefended()) {
         screen.say(
-            "Members that are off can upgrade when they are back: %s."
+            "Members whose nodes are off, or do not serve yet: %s. One that is off can upgrade when it is back."
                 .formatted(census.away().inWords()));
       }
     }
+  }
+
+  /** The census lacks a replica that does not answer, and all that follow only that one. */
+  String outlook(int edition, int seats) {
+    int heard =
+        census.groups().stream()
+            .filter(group -> group.role() == Role.LEDGER)
+            .mapToInt(group -> group.processes().count())
+            .sum();
+    String cost = costOf(edition);
+    if (heard < seats) {
+      return "Only %d of %d replicas say what they run, so some processes may be missing here. Edition %d cannot be finalised until all do. %s"
+          .formatted(heard, seats, edition, cost)
+          .strip();
+    } else if (!cost.isEmpty()) {
+      return cost;
+    }
+    return census.settled()
+        ? "Finalising edition %d with 'keelrow replica upgrade' would leave nobody behind that runs."
+            .formatted(edition)
+        : "A replica has just started, so some processes may be missing here.";
   }
 
   /** What it would cost to put this edition in force now, in whole sentences. It may be empty. */
@@ -95,7 +112,7 @@ record Releases(Census census) {
     }
     if (census.mayBeUndefended()) {
       cost.append(
-          "Some members are off (%s), and unless their keepers run 0.8.0 or later, a stale claim could take their money."
+          "Some members' nodes are off or do not serve yet (%s), and unless their keepers run 0.8.0 or later, a stale claim could take their money."
               .formatted(census.away().inWords()));
     }
     return cost.toString().strip();

@@ -110,9 +110,7 @@ public final class ReplanCommand implements Runnable {
     for (var left = replan.advance(); !left.isEmpty(); left = replan.advance()) {
       String news =
           "Nodes yet to move: %d. %s"
-              .formatted(
-                  left.size(),
-                  left.stream().limit(3).map(ReplanCommand::why).collect(joining(" ")));
+              .formatted(left.size(), left.stream().limit(3).collect(joining(" ")));
       if (waited.elapsed().compareTo(patience) >= 0) {
         screen.effects().answered();
         throw new Failure(Failure.Exit.PENDING, news + " " + AGAIN);
@@ -123,19 +121,5 @@ public final class ReplanCommand implements Runnable {
       }
       Uninterruptibles.sleepUninterruptibly(POLL);
     }
-  }
-
-  private static String why(Replan.Copy node) {
-    if (node.process().condition().standsBy()) {
-      return "On %s, %s is the standby. If the other copy still serves, run 'keelrow switchover' there."
-          .formatted(node.machine().name(), node.process().name());
-    }
-    return "On %s, %s %s."
-        .formatted(
-            node.machine().name(),
-            node.process().name(),
-            node.serves()
-                ? "waits for its new keepers to copy its log"
-                : node.process().condition().why());
   }
 }

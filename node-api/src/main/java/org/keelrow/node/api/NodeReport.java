@@ -81,6 +81,7 @@ final class NodeReport {
         .setParams(LedgerReport.show(host.network().params()))
         .setKeepsChoices(true)
         .setEpoch(host.epoch())
+        .setOtherEpoch(host.othersEpoch())
         .setStandbyApi(standbyApi(host).orElse(""))
         .setCaller(TradingLimits.withUse(host, caller))
         .build();
