@@ -104,7 +104,11 @@ class ChosenIdsTest {
                 : new Command.Update(contract, new BalancePayment(cents).toBlob());
         var asker =
             new Asker(
-                "clerk", () -> new Blob(((Command.Once) command).encode()), _ -> cents, false);
+                "clerk",
+                () -> new Blob(((Command.Once) command).encode()),
+                _ -> cents,
+                false,
+                _ -> false);
         world.host(ALICE).command(1000 + n, "pay " + n, new Command.Asked(command, asker));
         world.run(n % 3 == 0 ? 1 : 0); // A simulated day has 144 blocks.
       }

@@ -6,7 +6,9 @@ import static org.keelrow.sim.Scene.BOB;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,6 +23,7 @@ import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.party.contract.StepCost;
 import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.protocol.store.Records;
 import org.keelrow.rules.BalancePayment;
 
 /** How long requests wait for a second token, how many may, and how long the day's count lasts. */
@@ -31,23 +34,21 @@ class ProposalsTest {
   private final Scene scene = new Scene(1);
   private final World world = scene.world;
   private final List<Reply> replies = new ArrayList<>();
+  private final Set<String> ended = new HashSet<>();
   private long tickets = 1000;
 
   @BeforeEach
   void guard() {
-    Policy usual = Policy.DEFAULT;
     var guard = new Policy.Guard(ALONE, List.of("ann", "ben"));
-    var policy =
-        new Policy(
-            usual.trading(),
-            usual.lending(),
-            usual.rebalancing(),
-            usual.trustLimits(),
-            null,
-            guard);
-    scene.done(scene.clients.ask(ALICE, new Command.SetPolicy(policy)));
+    scene.done(scene.clients.ask(ALICE, new Command.SetPolicy(policyWith(guard))));
     world.run(Scene.WINDOW);
     world.host(ALICE).onReply = (_, reply) -> replies.add(reply);
+  }
+
+  private static Policy policyWith(Policy.Guard guard) {
+    Policy usual = Policy.DEFAULT;
+    return new Policy(
+        usual.trading(), usual.lending(), usual.rebalancing(), usual.trustLimits(), null, guard);
   }
 
   @ParameterizedTest
@@ -147,23 +148,65 @@ class ProposalsTest {
     assertThat(scene.gain(BOB, contract)).isEqualTo(-ALONE - 1);
   }
 
-  private Hash openAndLeaveAPaymentUnsigned(long cents) {
+  @Test
+  void anApprovalThatIsNotUsedYetEndsWithItsToken() {
+    pay("clerk", "wire", ALONE + 1);
+    Proposal proposal = waiting().getFirst();
+    decide(proposal, true);
+    ended.add("ben");
+    assertThat(pay("clerk", "wire", ALONE + 1)).isInstanceOf(Reply.Pending.class);
+    assertThat(transfers()).isZero();
+
+    run("ann", "second", new Command.Countersign(proposal.code(), true, false), 1);
+    assertThat(pay("clerk", "wire", ALONE + 1)).isInstanceOf(Reply.Done.class);
+  }
+
+  @Test
+  void theDaysAmountHasNoBoundOnDealsAndKeepsFewRecords() {
+    Hash contract = open();
+    var guard = new Policy.Guard(600_00, List.of("ann", "ben"));
+    send("clerk", "policy", new Command.SetPolicy(policyWith(guard)), 1);
+    world.run(2);
+    decide(waiting().getFirst(), true);
+    assertThat(run("clerk", "policy", new Command.SetPolicy(policyWith(guard)), 1))
+        .isInstanceOf(Reply.Done.class);
+    replies.clear();
+    for (int n = 1; n <= 51_000; n++) {
+      send("clerk", "cent " + n, payment(contract, 1), 1);
+      int sent = n;
+      assertThat(n % 3000 > 0 || world.runUntil(Scene.LEASE, () -> replies.size() == sent))
+          .isTrue();
+    }
+    assertThat(replies).allMatch(Reply.Done.class::isInstance);
+    scene.restart(ALICE);
+    assertThat(world.host(ALICE).views().tokenUse("", world.height())).isEqualTo(51_000);
+    byte[] counts = Records.prefix(ALICE, Records.Kind.TOKEN_USE);
+    assertThat(Records.page(world.host(ALICE).keepers.disk, counts, counts, 1000))
+        .hasSizeLessThan(DAY);
+  }
+
+  private Hash open() {
     Clients.Request open = scene.askToOpen(3 * Scene.LEASE);
     assertThat(
             world.runUntil(
                 Scene.LEASE, () -> replies.stream().anyMatch(Reply.Done.class::isInstance)))
         .isTrue();
     open.outcome = replies.getLast();
+    return open.contract();
+  }
+
+  private Hash openAndLeaveAPaymentUnsigned(long cents) {
+    Hash contract = open();
     world.host(BOB).kill();
     world.run(2 * Scene.WINDOW);
-    Command payment = payment(open.contract(), cents);
+    Command payment = payment(contract, cents);
     if (cents > ALONE) {
       assertThat(run("clerk", "rent", payment, 1)).isInstanceOf(Reply.Pending.class);
       decide(waiting().getFirst(), true);
     }
     send("clerk", "rent", payment, 1);
     world.run(2);
-    return open.contract();
+    return contract;
   }
 
   private static Command payment(Hash contract, long cents) {
@@ -192,7 +235,8 @@ class ProposalsTest {
             token,
             () -> new Blob(new byte[shownBytes]),
             deal -> StepCost.of(deal, world.network.params()).total(),
-            false);
+            false,
+            ended::contains);
     world.host(ALICE).command(++tickets, id, new Command.Asked(command, asker));
   }
 

@@ -68,7 +68,8 @@ public record Askers(Host host) {
       Caller caller, Command command, Supplier<AuditEntry> shown, boolean hasTheFiles) {
     Supplier<Blob> asked = () -> new Blob(shown.get().toByteArray());
     return new Command.Asked(
-        command, new Asker(caller.token().getId(), asked, this::weigh, hasTheFiles));
+        command,
+        new Asker(caller.token().getId(), asked, this::weigh, hasTheFiles, caller::seesEnded));
   }
 
   /** Whoever can write there can take the key, so this gives nothing away. */

@@ -5,13 +5,13 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.v1.AccessToken.Role;
@@ -386,9 +386,8 @@ public final class Audit implements AutoCloseable {
     long day = System.currentTimeMillis() / DAY_MS;
     for (long round = 1; !closed; round++) {
       long began = System.nanoTime();
-      if (round % SYNCS_PER_COUNT == 0) {
-        writeCounts();
-      }
+      boolean withMarks = round % SYNCS_PER_COUNT == 0;
+      writeCounts(made -> withMarks || made.payments > 0);
       sync();
       if (day != System.currentTimeMillis() / DAY_MS) {
         day = System.currentTimeMillis() / DAY_MS;
@@ -399,8 +398,13 @@ public final class Audit implements AutoCloseable {
   }
 
   private void writeCounts() {
-    for (Actor actor : List.copyOf(counts.keySet())) {
-      Counts made = counts.remove(actor);
+    writeCounts(_ -> true);
+  }
+
+  private void writeCounts(Predicate<Counts> isDue) {
+    for (Map.Entry<Actor, Counts> count : counts.entrySet()) {
+      Actor actor = count.getKey();
+      Counts made = isDue.test(count.getValue()) ? counts.remove(actor) : null;
       if (made != null) {
         String detail =
             "asked for %d marks, and %d payments of %d cents in all, repeats included"

@@ -1,6 +1,8 @@
 package org.keelrow.node.api.access;
 
 import java.time.Instant;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.api.v1.AccessToken;
 import org.keelrow.api.v1.AccessToken.Role;
 import org.keelrow.api.v1.ErrorCode;
@@ -16,16 +18,21 @@ public final class Caller {
 
   private final EarlierUse earlierUse = new EarlierUse();
   private final Runnable catchUp;
+  private final Function<String, @Nullable Caller> others;
   private volatile AccessToken token;
   private volatile long expiresAtMs;
   private volatile boolean revoked;
 
   public Caller(AccessToken token) {
-    this(token, () -> {});
+    this(token, () -> {}, _ -> null);
   }
 
-  /** Before each check of the token, {@code catchUp} may change or revoke it. */
-  Caller(AccessToken token, Runnable catchUp) {
+  /**
+   * @param catchUp runs before each check of the token, and may change or revoke it
+   * @param others finds the node's tokens by id
+   */
+  Caller(AccessToken token, Runnable catchUp, Function<String, @Nullable Caller> others) {
+    this.others = others;
     this.catchUp = catchUp;
     this.token = token;
     this.expiresAtMs = expiryOf(token);
@@ -76,6 +83,16 @@ public final class Caller {
         || hasExpired()
         || now.getDailyLimit() < before.getDailyLimit()
         || (before.getAnyPrice() && !now.getAnyPrice());
+  }
+
+  /** Whether a token is gone, revoked or expired. */
+  public static boolean hasEnded(@Nullable Caller caller) {
+    return caller == null || caller.isStopped() || caller.hasExpired();
+  }
+
+  /** The same for another token of its node. */
+  boolean seesEnded(String id) {
+    return hasEnded(others.apply(id));
   }
 
   boolean isSuspended() {

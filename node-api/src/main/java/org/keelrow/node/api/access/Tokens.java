@@ -205,7 +205,7 @@ public final class Tokens {
   }
 
   private Caller callerWith(AccessToken token) {
-    return new Caller(token, () -> catchUp.run());
+    return new Caller(token, () -> catchUp.run(), this::anyWithId);
   }
 
   private static String idOf(Hash hash) {

@@ -10,7 +10,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.keelrow.api.v1.AccessToken.Role;
 import org.keelrow.api.v1.AuditEntry;
 import org.keelrow.api.v1.Contract;
@@ -162,7 +161,7 @@ public final class Countersigning implements AutoCloseable {
               new Command.Countersign(
                   code,
                   decision.request().getCountersign().getApprove(),
-                  proposal != null && hasEnded(tokens.anyWithId(proposal.token()))),
+                  proposal != null && Caller.hasEnded(tokens.anyWithId(proposal.token()))),
               reply -> {
                 if (proposal != null && reply instanceof Reply.Done) {
                   inTheBackground(callback, () -> follow(decision, proposal, reply, callback));
@@ -218,7 +217,7 @@ public final class Countersigning implements AutoCloseable {
 
   /** What the host does itself, such as making a token, is asked for again. */
   private boolean canStart(Proposal proposal) {
-    return askedIn(proposal).hasRequest() && !hasEnded(tokens.anyWithId(proposal.token()));
+    return askedIn(proposal).hasRequest() && !Caller.hasEnded(tokens.anyWithId(proposal.token()));
   }
 
   /** Under the token that asked. Blocks, and then gives the party's reply when that comes. */
@@ -254,10 +253,6 @@ public final class Countersigning implements AutoCloseable {
     return !left.isEmpty();
   }
 
-  private static boolean hasEnded(@Nullable Caller asker) {
-    return asker == null || asker.isStopped() || asker.hasExpired();
-  }
-
   /** The decision may have been saved, so no failure here is final. */
   private static void inTheBackground(Consumer<Reply> callback, Runnable work) {
     var _ =
@@ -277,8 +272,16 @@ public final class Countersigning implements AutoCloseable {
     new Notes(access.host(), account).proposals(all::add);
     long height = access.host().health().height();
     all.removeIf(one -> one.expiry() < height);
+    all.replaceAll(one -> hasLostItsApproval(account, one) ? one.approvedBy("") : one);
     all.sort(Comparator.comparingLong(Proposal::expiry));
     return all;
+  }
+
+  /** As the party will find when it is next asked. */
+  private boolean hasLostItsApproval(int account, Proposal proposal) {
+    return proposal.isApproved()
+        && Caller.hasEnded(tokens.anyWithId(proposal.approver()))
+        && !commands.tries().isUnderWay(account, askedIn(proposal).getRequest().getRequestId());
   }
 
   private static AuditEntry askedIn(Proposal proposal) {

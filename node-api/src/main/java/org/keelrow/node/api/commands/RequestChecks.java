@@ -72,7 +72,9 @@ final class RequestChecks {
     int account = access.party(caller, sent.getParty(), CommandMapping.roleFor(sent));
     String requestId = requestId(sent.getRequestId());
     Request request = sent;
-    if (flawIn(sent, account, mayBlock) instanceof ApiError flaw) {
+    boolean byReference = ContractNames.hasReference(sent);
+    boolean needsAMeaning = byReference && !mayBlock;
+    if (flawIn(sent, account, needsAMeaning) instanceof ApiError flaw) {
       int waitMs = sent.getWaitMs() < 0 ? 1 : Math.min(sent.getWaitMs(), MAX_WAIT_MS);
       request = sent.toBuilder().setWaitMs(waitMs).build();
       Command.Refuse refusal = refuse(sent, flaw);
@@ -87,14 +89,12 @@ final class RequestChecks {
             early,
             true,
             new Waits.Wait());
-      } else if (flawIn(request, account, mayBlock) instanceof ApiError other) {
+      } else if (flawIn(request, account, needsAMeaning) instanceof ApiError other) {
         throw other;
       }
     }
     Command asked =
-        ContractNames.hasReference(request)
-            ? readByReference(request, account, mayBlock)
-            : read(request, account);
+        byReference ? readByReference(request, account, mayBlock) : read(request, account);
     Command command =
         asked instanceof Command.Open open ? quoted.hold(caller, account, open) : asked;
     if (command instanceof Command.Open open
@@ -113,16 +113,14 @@ final class RequestChecks {
         caller, request, account, command, id, entry, early, false, new Waits.Wait());
   }
 
-  private @Nullable ApiError flawIn(Request request, int account, boolean mayBlock) {
+  private @Nullable ApiError flawIn(Request request, int account, boolean needsAMeaning) {
     try {
       Inputs.range("wait_ms", request.getWaitMs(), 0, MAX_WAIT_MS);
       CommandMapping.checkWhatMayDiffer(request);
     } catch (ApiError flaw) {
       return flaw;
     }
-    return mayBlock
-            || !ContractNames.hasReference(request)
-            || ContractNames.asResolved(request, host.views(account)).isPresent()
+    return !needsAMeaning || ContractNames.asResolved(request, host.views(account)).isPresent()
         ? null
         : ApiError.invalid("on a stream, name the contract by its id, which is 64 hex digits");
   }

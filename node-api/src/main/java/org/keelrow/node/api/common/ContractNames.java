@@ -5,11 +5,11 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.Request;
 import org.keelrow.node.Host;
@@ -23,15 +23,20 @@ import org.keelrow.protocol.party.Views;
 
 /** Lets a contract's reference stand for its id. */
 public final class ContractNames {
-  private static final Pattern ID = Pattern.compile("[0-9a-fA-F]{64}");
+  private static final int ID_DIGITS = 64;
 
   /** Longer than a client's id may be, so that the two never meet. */
   private static final String ID_PREFIX = "reference/".repeat(11);
 
   private ContractNames() {}
 
+  /** Every mark asks this, and a pattern would cost it as much as all its other checks. */
   public static boolean isId(String name) {
-    return ID.matcher(name).matches();
+    int digits = 0;
+    while (digits < name.length() && HexFormat.isHexDigit(name.charAt(digits))) {
+      digits++;
+    }
+    return digits == ID_DIGITS && name.length() == ID_DIGITS;
   }
 
   public static boolean hasReference(Request request) {

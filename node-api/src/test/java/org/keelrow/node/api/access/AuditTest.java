@@ -90,6 +90,17 @@ class AuditTest extends ScriptedApiTestBase {
   }
 
   @Test
+  @Timeout(30)
+  void aPaymentsCountDoesNotWaitForTheMinute() throws InterruptedException {
+    Request.Builder pay = mark("alice");
+    pay.getUpdateBuilder().getOperationBuilder().setPay(4711);
+    operator.calls().execute(pay.build());
+    while (!host.trail.batches.toString().contains("1 payments of 4711 cents")) {
+      Thread.sleep(50);
+    }
+  }
+
+  @Test
   void overItsQuotaANodeImportsNoBlotter() {
     host.overQuota = true;
     var upload = BlotterUpload.newBuilder().setParty("alice").build();

@@ -60,9 +60,9 @@ record TokenDeals(ContractContext c, long request, @Nullable TokenLimit limit) {
   static void resolve(ContractContext c, ContractState contract, long step, Reply reply) {
     c.requests.resolve(step, reply);
     if (reply instanceof Reply.Done) {
-      c.requests.uses.onDone(contract.address, step);
+      c.requests.uses.onDone(c, contract.address, step);
     } else if (reply instanceof Reply.Failed failed && isOver(contract, step, failed)) {
-      c.requests.uses.onFailed(contract.address, step, c.height());
+      c.requests.uses.onFailed(c, contract.address, step);
     }
     c.proposals.dropIfEnded(step);
   }

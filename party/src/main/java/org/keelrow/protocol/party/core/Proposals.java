@@ -35,9 +35,6 @@ public final class Proposals {
   private static final int MOST = 48;
   private static final int MOST_OF_A_TOKEN = 16;
 
-  /** All that passes with no approval is counted under this name, which no token has. */
-  private static final String ALONE = "";
-
   /** A token's command that the party is running now. */
   private static final class Try {
     final long id;
@@ -158,7 +155,7 @@ public final class Proposals {
     }
     long cents = Math.clamp(weight.getAsLong(), 0, Proposal.UNWEIGHED);
     Proposal known = byRequest.get(request);
-    var allowance = new TokenLimit(ALONE, now.guard.above(), now.asker.scale());
+    var allowance = new TokenLimit(TokenUses.ALONE, now.guard.above(), now.asker.scale());
     if (known == null && cents == 0) {
       return;
     } else if (known == null && cents < Proposal.UNWEIGHED && fits(allowance, step, cents)) {
@@ -170,9 +167,8 @@ public final class Proposals {
     boolean same = known != null && known.token().equals(token) && known.asked().equals(asked);
     if (known == null || (same && cents > known.cents())) {
       known = propose(request, token, asked, cents);
-      if (request == now.id && c.requests.table.get(request) instanceof RequestState lost) {
-        lost.endWork(c.height());
-      }
+    } else if (known.isApproved() && !hasAnApprover(now, known)) {
+      known = save(known.approvedBy(""));
     } else if (same && known.isApproved()) {
       now.onTaken =
           () -> {
@@ -182,8 +178,18 @@ public final class Proposals {
           };
       return;
     }
+    if (!known.isApproved()
+        && request == now.id
+        && c.requests.table.get(request) instanceof RequestState lost) {
+      lost.endWork(c.height());
+    }
     now.awaited = known;
     throw Refusal.NOT_READY.because("it needs a second approval");
+  }
+
+  /** An approval is worth nothing once its token has ended. */
+  private static boolean hasAnApprover(Try now, Proposal proposal) {
+    return proposal.isApproved() && !now.asker.hasEnded().test(proposal.approver());
   }
 
   private boolean fits(TokenLimit allowance, @Nullable Hash step, long cents) {
@@ -227,7 +233,7 @@ public final class Proposals {
           isOwn ? "the token that asked cannot approve" : "the policy does not name this token");
       Refusal.FORBIDDEN.unless(
           !decision.askerHasEnded(), "the token that asked has been revoked, or has expired");
-      save(proposal.isApproved() ? proposal : proposal.approvedBy(token));
+      save(hasAnApprover(now, proposal) ? proposal : proposal.approvedBy(token));
     } else {
       Refusal.FORBIDDEN.unless(
           now.asker.hasTheFiles() || isNamed || isOwn, "the policy does not name this token");

@@ -32,6 +32,9 @@ import org.keelrow.protocol.store.Write;
  * for gives it back, and that step is named by a whole digest.
  */
 public final class TokenUses {
+  /** All that passes with no second approval is counted under this name, which no token has. */
+  static final String ALONE = "";
+
   private static final int MOST_DEALS = 50_000;
   private static final int MAX_TOKEN = 100;
 
@@ -68,6 +71,9 @@ public final class TokenUses {
 
   /** The counts of each step that is under way, by token. */
   private final Map<Hash, Map<String, Use>> byStep = new HashMap<>();
+
+  /** What has passed alone for good, by the minute. So it needs no bound on deals. */
+  private final Map<Long, Use> sums = new HashMap<>();
 
   private final Map<String, Total> totals = new HashMap<>();
 
@@ -127,13 +133,20 @@ public final class TokenUses {
       place++;
     }
     long most = Math.max(cents, lost == null ? 0 : lost.cents);
-    save(new Use(limit.token(), place, c.height(), most, lost == null ? 0 : lost.sunk, step));
+    Use use = new Use(limit.token(), place, c.height(), most, lost == null ? 0 : lost.sunk, step);
+    if (step == null) {
+      saveForGood(c, use);
+    } else {
+      save(use);
+    }
   }
 
   /** Refuses a deal that would pass the limit, and counts nothing. */
   public void requireRoom(MachineContext c, TokenLimit limit, @Nullable Hash step, long cents) {
     while (!byPlace.isEmpty() && !counts(byPlace.firstEntry().getValue(), c.height(), c.params)) {
-      giveBack(byPlace.firstEntry().getValue());
+      Use old = byPlace.firstEntry().getValue();
+      sums.remove(minuteOf(old, c.params), old);
+      giveBack(old);
     }
     Total used = totals.getOrDefault(limit.token(), Total.NONE);
     long counted = countsOf(step).get(limit.token()) instanceof Use lost ? lost.cents : 0;
@@ -145,7 +158,8 @@ public final class TokenUses {
               .formatted(Amounts.dollars(cents), Amounts.dollars(left)));
     }
     Refusal.FORBIDDEN.unless(
-        used.deals < MOST_DEALS, "a trading token makes at most 50,000 deals in 24 hours");
+        used.deals < MOST_DEALS || limit.token().equals(ALONE),
+        "a trading token makes at most 50,000 deals in 24 hours");
   }
 
   /** Notes that a step may now cost this much even if it fails. */
@@ -159,18 +173,18 @@ public final class TokenUses {
   }
 
   /** A step that is done counts for its whole day, whatever fails under its id later. */
-  public void onDone(Hash contract, long step) {
+  public void onDone(MachineContext c, Hash contract, long step) {
     for (Use use : countsOf(contract, step)) {
-      save(new Use(use.token, use.place, use.height, use.cents, use.sunk, null));
+      saveForGood(c, new Use(use.token, use.place, use.height, use.cents, use.sunk, null));
     }
   }
 
   /** Only what a failed step has sunk goes on counting, and apart from any later try. */
-  public void onFailed(Hash contract, long step, long height) {
+  public void onFailed(MachineContext c, Hash contract, long step) {
     for (Use use : countsOf(contract, step)) {
       giveBack(use);
       if (use.sunk > 0) {
-        save(new Use(use.token, use.place, height, use.sunk, 0, null));
+        saveForGood(c, new Use(use.token, use.place, c.height(), use.sunk, 0, null));
       }
     }
   }
@@ -181,6 +195,29 @@ public final class TokenUses {
 
   private Map<String, Use> countsOf(@Nullable Hash step) {
     return byStep.getOrDefault(step, Map.of());
+  }
+
+  /** A sum counts until its latest part is a day old. */
+  private void saveForGood(MachineContext c, Use use) {
+    if (!use.token.equals(ALONE)) {
+      save(use);
+      return;
+    }
+    long minute = minuteOf(use, c.params);
+    Use sum = use;
+    if (sums.get(minute) instanceof Use earlier) {
+      if (byPlace.get(use.place) instanceof Use underWay) {
+        giveBack(underWay);
+      }
+      long height = Math.max(earlier.height, use.height);
+      sum = new Use(ALONE, earlier.place, height, earlier.cents + use.cents, 0, null);
+    }
+    sums.put(minute, sum);
+    save(sum);
+  }
+
+  private static long minuteOf(Use use, Params params) {
+    return use.height * params.blockMs() / Duration.ofMinutes(1).toMillis();
   }
 
   private void save(Use use) {
