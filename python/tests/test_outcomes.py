@@ -27,9 +27,11 @@ class Outcomes(unittest.TestCase):
 
     def answer(self, _: bytes, context: grpc.ServicerContext) -> bytes:
         answer = self.answers.pop(0)
-        if isinstance(answer, str):
-            context.abort(grpc.StatusCode.UNIMPLEMENTED, answer)
-        return answer.SerializeToString()
+        if isinstance(answer, Result):
+            return answer.SerializeToString()
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details(answer)
+        return b""
 
     def test_a_proxys_own_404_is_no_refusal(self) -> None:
         self.answers = ["Received http2 header with status: 404", Result(outcome=Result.DONE)]
