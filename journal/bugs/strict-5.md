@@ -18,5 +18,5 @@ the allowance.
 
 **A claim also moved the height** of the contract's last progress to the end of its window, so a month that matured by then still showed as priced by the
 index. Since 0.9.0 the record keeps the settlement's height, in a field that a settled contract had no use for.
-`ThawTest.aClaimAfterASettlementDoesNotMoveItsHeight` failed without that. An end that learns of its settlement only from the claim still dates it by
-the claim, and the judge allows for that.
+`ThawTest.aClaimAfterASettlementDoesNotMoveItsHeight` failed without that. An end that learnt of its settlement only from the claim still dated it by
+the claim, until [office-11](office-11.md) was fixed. `StepDatesTest.aSettlementThatOnlyAClaimShows` has that case.

@@ -10,4 +10,4 @@ that height.
 
 **Test.** `SchedulesTest.aCloseOutIsToldThoughALaterCallWas` is the seed that failed. It was not tried on real processes.
 
-**Cost.** The event `CLOSING` is still left out in this case, since the close-out is already past.
+**Cost.** The event `CLOSING` was still left out in this case, until [office-15](office-15.md) was fixed.

@@ -146,6 +146,11 @@ final class PortfolioAudit {
         host,
         events,
         fate);
+    Check.CALLS_ACT.that(
+        !fate.closedOut() || amounts(events, Event.Kind.CLOSING).findAny().isPresent(),
+        "%s was closed out with no word of it before: %s",
+        host,
+        events);
     Check.CALLS_MET.that(
         !fate.closedOut() || !couldMeetCalls(view, model, book, fate, events),
         "%s was closed out by %s: %s",

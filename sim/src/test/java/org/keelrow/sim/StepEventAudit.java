@@ -12,10 +12,14 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.command.Former;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.ContractTerms;
+import org.keelrow.protocol.party.core.Margins;
 import org.keelrow.rules.BalanceRules;
 
 /** An honest end tells of each of a contract's steps once, and in the order of its life. */
@@ -61,6 +65,55 @@ final class StepEventAudit {
           opened,
           updates);
     }
+    if (honest.size() == 2
+        && world.genesis.edition().datesSteps()
+        && !terms.rules().equals(BalanceRules.NAME)) {
+      checkDates(world, world.host(terms.first()), world.host(terms.second()), contract);
+    }
+  }
+
+  /**
+   * Both ends' books have each step in one block, however long either was off. They can differ only
+   * if the contract made other progress while the proposal was on its way.
+   */
+  private static void checkDates(World world, Host first, Host second, Hash contract) {
+    Map<String, Long> others = dates(second, contract);
+    dates(first, contract)
+        .forEach(
+            (step, date) ->
+                Check.BOOKS_AGREE.that(
+                    Math.abs(date - others.getOrDefault(step, date))
+                        <= new Margins(world.plan.params()).optionWait(),
+                    "%s has %s of contract %s in block %d, and %s in block %s",
+                    first,
+                    step,
+                    contract,
+                    date,
+                    second,
+                    others.getOrDefault(step, date)));
+  }
+
+  private static Map<String, Long> dates(Host host, Hash contract) {
+    Map<String, Long> dates = new TreeMap<>();
+    List<Event> events = host.events().stream().filter(e -> e.subject().equals(contract)).toList();
+    boolean agreed =
+        events.stream()
+            .anyMatch(
+                e -> e.kind() == CONTRACT_SETTLED && e.text().equals(ContractView.BY_AGREEMENT));
+    for (Event event : events) {
+      if (event.former() instanceof Former.Contract ended) {
+        if (agreed) {
+          dates.put("the settlement", ended.closedAt());
+        }
+      } else if (event.kind() == CONTRACT_OPENED
+          || event.kind() == CONTRACT_UPDATED
+          || event.kind() == Event.Kind.TRADED) {
+        dates.put(event.kind() + " " + event.amount(), event.signedAt());
+      }
+    }
+    // Block 0 stands for no date, and only a simulated party signs in it.
+    dates.values().removeIf(date -> date == 0);
+    return dates;
   }
 
   static List<Event.Kind> told(Host host, Hash contract) {

@@ -62,6 +62,7 @@ final class EventColumns {
         event.booking(),
         event.orEarlier(),
         event.payment(),
-        event.former());
+        event.former(),
+        event.delay());
   }
 }

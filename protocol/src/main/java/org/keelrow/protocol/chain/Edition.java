@@ -176,6 +176,11 @@ public record Edition(int number, List<String> contracts, List<Issuer> issuers)
     return number >= 3;
   }
 
+  /** Whether a step's event keeps the block in which the step was signed. */
+  public boolean datesSteps() {
+    return number >= 6;
+  }
+
   /** An upgrade takes nothing away, since a pot may wait for any kind of contract. */
   public boolean includes(Edition other) {
     return number >= other.number && contracts.containsAll(other.contracts);

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Status;
+import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.ContractTerms;
@@ -30,6 +31,7 @@ import org.keelrow.protocol.doc.Side;
  * @param limit for a portfolio, the most that this end may lose, once its owner has said; otherwise
  *     0
  * @param blocked for a portfolio, why its last margin step has not been made; otherwise empty
+ * @param unbooked null if each step that may bind this end has had its event
  */
 public record ContractView(
     Hash address,
@@ -51,7 +53,16 @@ public record ContractView(
     boolean stays,
     Map<Long, Long> askInterest,
     long limit,
-    String blocked) {
+    String blocked,
+    @Nullable Unbooked unbooked) {
+  /**
+   * Steps that may bind this end, and have had no event yet.
+   *
+   * @param since the earliest block that one of them can come to belong to
+   * @param before the rules' state without them, which is empty if the open is among them
+   */
+  public record Unbooked(long since, Blob before) {}
+
   /** One that is no portfolio. */
   public ContractView(
       Hash address,
@@ -92,7 +103,13 @@ public record ContractView(
         stays,
         askInterest,
         0,
-        "");
+        "",
+        null);
+  }
+
+  /** A later claim replaces the reason, and a frozen contract settles with no version. */
+  public boolean isSettled() {
+    return version.settled() || reason.equals(BY_AGREEMENT);
   }
 
   /** The reason of one that its ends settled at a gain of their choice. */

@@ -17,11 +17,12 @@ import org.keelrow.protocol.crypto.Hash;
  * @param interest the part of the change that is interest earned, or if negative interest paid
  * @param amount as each kind says
  * @param booking its trade, at an end of that trade; null in events from 0.4.0 and before
- * @param orEarlier whether the ledger may have moved its money before that height, at one that
- *     could not be learnt
+ * @param orEarlier whether the ledger may have moved its money, or its step was signed, before that
+ *     height, at one that is not known
  * @param payment the transfer, issue or step of a redemption that it books
  * @param former what a contract on published prices was before this step or its end; null in events
  *     from 0.8.0 and before
+ * @param delay for a step of such a contract, how many blocks earlier it was signed
  */
 public record Event(
     long number,
@@ -36,7 +37,8 @@ public record Event(
     @Nullable Booking booking,
     boolean orEarlier,
     @Nullable Payment payment,
-    @Nullable Former former)
+    @Nullable Former former,
+    long delay)
     implements Writable {
   public static final int LEDGER = -1;
   public static final int MAX_TEXT = 600;
@@ -70,6 +72,7 @@ public record Event(
   private static final int OR_EARLIER = 4;
   private static final int HAS_PAYMENT = 8;
   private static final int HAS_FORMER = 16;
+  private static final int HAS_DELAY = 32;
 
   /** Only ever appended to. Marks make no event. */
   public enum Kind {
@@ -192,11 +195,37 @@ public record Event(
         null, null);
   }
 
+  /** One that has no delay. */
+  public Event(
+      long number,
+      long height,
+      Kind kind,
+      Hash subject,
+      int channel,
+      long change,
+      long interest,
+      long amount,
+      String text,
+      @Nullable Booking booking,
+      boolean orEarlier,
+      @Nullable Payment payment,
+      @Nullable Former former) {
+    this(
+        number, height, kind, subject, channel, change, interest, amount, text, booking, orEarlier,
+        payment, former, 0);
+  }
+
+  /** The block that its step belongs to in both ends' books. */
+  public long signedAt() {
+    return height - delay;
+  }
+
   public static Event read(In in) {
     long number = in.count();
     long height = in.count();
     Kind kind = in.choice(KINDS);
-    long has = in.upTo(HAS_SUBJECT | HAS_BOOKING | OR_EARLIER | HAS_PAYMENT | HAS_FORMER);
+    long has =
+        in.upTo(HAS_SUBJECT | HAS_BOOKING | OR_EARLIER | HAS_PAYMENT | HAS_FORMER | HAS_DELAY);
     return new Event(
         number,
         height,
@@ -210,7 +239,8 @@ public record Event(
         (has & HAS_BOOKING) != 0 ? Booking.read(in) : null,
         (has & OR_EARLIER) != 0,
         (has & HAS_PAYMENT) != 0 ? Payment.read(in) : null,
-        (has & HAS_FORMER) != 0 ? Former.read(in) : null);
+        (has & HAS_FORMER) != 0 ? Former.read(in) : null,
+        (has & HAS_DELAY) != 0 ? in.count() : 0);
   }
 
   @Override
@@ -221,7 +251,8 @@ public record Event(
             | (booking == null ? 0 : HAS_BOOKING)
             | (orEarlier ? OR_EARLIER : 0)
             | (payment == null ? 0 : HAS_PAYMENT)
-            | (former == null ? 0 : HAS_FORMER));
+            | (former == null ? 0 : HAS_FORMER)
+            | (delay == 0 ? 0 : HAS_DELAY));
     if (!subject.isZero()) {
       out.put(subject);
     }
@@ -234,6 +265,9 @@ public record Event(
     }
     if (former != null) {
       out.put(former);
+    }
+    if (delay != 0) {
+      out.count(delay);
     }
   }
 }

@@ -21,6 +21,8 @@ public final class AskOutcomes {
   private static final String UNDONE =
       Refusal.DISPUTED + ": the contract froze at an earlier version";
 
+  private static final Reply SIGNATURES = new Reply.Pending("both ends' signatures");
+
   private AskOutcomes() {}
 
   /** How an ask of the other end's stands, by the saved records. Null if they do not know it. */
@@ -36,17 +38,23 @@ public final class AskOutcomes {
     if (ask != null && ask.stage() == Ask.Stage.WAITING) {
       return new Reply.Pending("this end's approval");
     } else if ((ask != null && ask.stage() == Ask.Stage.GRANTED)
-        || contract.inFlight.queue.containsKey(step)
-        || !contract.untold.all().isEmpty()) {
-      return new Reply.Pending("both ends' signatures");
+        || contract.inFlight.queue.containsKey(step)) {
+      return SIGNATURES;
     }
-    RequestState shown = Requests.load(store, account, AskBases.recordOf(contract, id));
+    Reply outcome = outcome(store, account, contract, step);
+    long version = outcome instanceof Reply.Done done ? done.number() : -1;
+    return outcome != null && contract.untold.decide(id, version) ? SIGNATURES : outcome;
+  }
+
+  private static @Nullable Reply outcome(
+      Store store, int account, ContractState contract, StepId step) {
+    RequestState shown = Requests.load(store, account, AskBases.recordOf(contract, step.id()));
     if (shown != null && !shown.isPending()) {
       return shown.done() != null ? shown.done() : shown.failed();
     } else if (contract.phase() instanceof Phase.Failed(Refusal code, _)) {
       return new Reply.Failed(code, contract.reason());
     } else if (contract.recent.get(step) instanceof RecentSteps.Done done) {
-      return new Reply.Done(address, done.number(), null);
+      return new Reply.Done(contract.address, done.number(), null);
     }
     return null;
   }

@@ -130,13 +130,19 @@ final class ContractAsks {
     if (ask == null && deny.by() == contract.side && deny.code() == Refusal.NEEDS_APPROVAL) {
       repeatEnding(c, contract, deny.id());
     }
-    if (ask == null || ask.stage() == Ask.Stage.REJECTED || Endings.isByRelease(contract, ask)) {
+    if (ask == null || ask.stage() == Ask.Stage.REJECTED) {
       return;
     }
     if (deny.code() != Refusal.NEEDS_APPROVAL) {
       String detail =
           whatBecameOf(contract, deny) + (deny.reason().isEmpty() ? "" : ": " + deny.reason());
-      ContractOutcomes.drop(c, contract, ask.step(), new Reply.Failed(deny.code(), detail));
+      Reply.Failed failed = new Reply.Failed(deny.code(), detail);
+      if (!Endings.isByRelease(contract, ask)) {
+        ContractOutcomes.drop(c, contract, ask.step(), failed);
+      } else if (deny.by() != contract.side) {
+        // This end's release can still land, so the ask stays open until the pot has paid.
+        AskBases.ended(c, contract, deny.id(), failed);
+      }
     } else if (deny.by() == contract.side && ask.stage() == Ask.Stage.SENT) {
       contract.asks.put(ask.at(Ask.Stage.WAITING));
       ContractRepeats.resolve(c, contract, ask.step(), Reply.Pending.APPROVAL);
@@ -394,7 +400,8 @@ final class ContractAsks {
   static void onPaid(ContractContext c, ContractState contract, LeaseTerms lease) {
     for (Ask ask : contract.asks.all()) {
       if (ask.step().kind() == Step.Kind.SETTLE
-          && lease.splitByGain(ask.step().gain()).of(contract.side) == contract.funding.payout()) {
+          && lease.splitByGain(ask.step().gain()).of(contract.side) == contract.funding.payout()
+          && !wasCollectedAfterItsEnd(c, contract, ask)) {
         contract.asks.remove(StepId.of(ask.step()));
         if (Endings.isByRelease(contract, ask)
             && !contract.reason().equals(ContractView.BY_AGREEMENT)) {
@@ -410,6 +417,15 @@ final class ContractAsks {
     }
     ContractOutcomes.dropAll(
         c, contract, new Reply.Failed(Refusal.CONTRACT_ENDED, "the contract has paid out"));
+  }
+
+  /** A matured contract's pot may be collected at the split of an ask that its maker gave up. */
+  private static boolean wasCollectedAfterItsEnd(
+      ContractContext c, ContractState contract, Ask ask) {
+    return ask.step().by() != contract.side
+        && !AskBases.ending(c, contract, ask.step().id()).isEmpty()
+        && !c.lacksRules(contract)
+        && ContractSteps.isMature(c, contract);
   }
 
   /** Refuses a step that the contract cannot take, whoever asks for it. */

@@ -73,9 +73,7 @@ final class ContractClaims {
           && signed != null
           && signed.version().equals(status.shown())
           && contract.versions.draft() == null) {
-        ContractVersion before = contract.versions.held();
-        contract.adopt(status.shown());
-        ContractOutcomes.completed(c, contract, before, signed.changes());
+        adoptOwn(c, contract, signed);
       }
     }
     answer(c, contract);
@@ -150,18 +148,25 @@ final class ContractClaims {
     ContractVersion before = contract.versions.held();
     Proposal<ContractVersion, Step> signed = contract.versions.signed(stood.number());
     if (signed != null) {
-      contract.adopt(stood);
-      ContractOutcomes.completed(c, contract, before, signed.changes());
+      adoptOwn(c, contract, signed);
     } else if (contract.versions.draft() instanceof Proposal<ContractVersion, Step> draft
         && draft.version().equals(stood)) {
       contract.adopt(stood);
+    }
+    if (!contract.standing().state().equals(contract.versions.held().state())) {
+      MarginEvents.onNewState(contract);
     }
     boolean neverOpened = !contract.isOpened() || contract.untold.opensAfter(stood.number());
     StepEvents.tell(c, contract);
     for (Proposal<ContractVersion, Step> overtaken : contract.overtaken()) {
       if (overtaken.version().equals(stood)) {
         ContractOutcomes.stood(c, contract, overtaken);
-        StepEvents.of(c, contract, stood, overtaken.changes(), before.state(), neverOpened)
+        long signedAt = StepDates.ofOwn(c, contract, overtaken.changes());
+        if (stood.settled()) {
+          contract.waits.settled(signedAt);
+        }
+        StepEvents.of(
+                c, contract, stood, overtaken.changes(), before.state(), neverOpened, signedAt)
             .forEach(event -> StepEvents.note(c, contract, event));
       }
     }
@@ -174,6 +179,14 @@ final class ContractClaims {
     contract.dropProposals();
     ContractOutcomes.dropAll(c, contract, frozen);
     handOff(c, contract, stood);
+  }
+
+  private static void adoptOwn(
+      ContractContext c, ContractState contract, Proposal<ContractVersion, Step> signed) {
+    ContractVersion before = contract.versions.held();
+    long signedAt = StepDates.ofOwn(c, contract, signed.changes());
+    contract.adopt(signed.version());
+    ContractOutcomes.completed(c, contract, before, signed.changes(), signedAt);
   }
 
   /** If the version that stood names no lease that still has money, the held one's is refunded. */

@@ -11,8 +11,7 @@ import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Step;
-import org.keelrow.protocol.doc.ContractVersion;
-import org.keelrow.protocol.message.Proposal;
+import org.keelrow.protocol.message.ContractMessage;
 import org.keelrow.protocol.rules.ContractRules;
 
 /** A contract's work that is kept only in memory. After a restart, repeats bring it back. */
@@ -29,7 +28,10 @@ final class ContractInFlight {
   final Deque<Unconfirmed> unconfirmed = new ArrayDeque<>(1);
 
   /** A proposal that came before its base, or before the lease that it names counts here. */
-  @Nullable Proposal<ContractVersion, Step> parked;
+  ContractMessage.@Nullable Propose parked;
+
+  /** Before edition 6, the last version that completed long after it was signed. */
+  long undatedVersion;
 
   /** The batch that saves a proposal which has not left yet, or 0; see {@link HeldProposals}. */
   long heldProposalIn;

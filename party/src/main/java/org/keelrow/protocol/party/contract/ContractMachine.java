@@ -199,7 +199,7 @@ public final class ContractMachine extends Machine<ContractState> {
     }
     switch (message) {
       case ContractMessage.Ping m -> Unanswered.onPing(c, contract, m);
-      case ContractMessage.Propose m -> ContractVersions.onProposal(c, contract, m.proposal());
+      case ContractMessage.Propose m -> ContractVersions.onProposal(c, contract, m);
       case ContractMessage.Accept m -> ContractVersions.onAccept(c, contract, m);
       case ContractMessage.Draft m -> JointVersions.onDraft(c, contract, m);
       case ContractMessage.Countersign m -> ContractVersions.onCountersign(c, contract, m);

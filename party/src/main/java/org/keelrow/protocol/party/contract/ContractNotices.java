@@ -92,7 +92,9 @@ final class ContractNotices {
 
   /** When this end would go to the ledger for a step that it has signed, if it ever would. */
   private static OptionalLong claimedAt(ContractContext c, ContractState contract) {
-    if (!contract.versions.pending().isEmpty() && contract.waits.signedAt().isPresent()) {
+    if (!contract.isDisputed()
+        && !contract.versions.pending().isEmpty()
+        && contract.waits.signedAt().isPresent()) {
       return OptionalLong.of(contract.waits.signedAt().getAsLong() + c.margins.optionWait());
     }
     for (Proposal<ContractVersion, Step> signed : contract.versions.pending()) {

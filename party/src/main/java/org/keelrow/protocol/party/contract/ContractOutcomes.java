@@ -27,9 +27,15 @@ final class ContractOutcomes {
 
   /** Takes in the version that has just become the held one. */
   static void completed(
-      ContractContext c, ContractState contract, ContractVersion before, List<Step> steps) {
+      ContractContext c,
+      ContractState contract,
+      ContractVersion before,
+      List<Step> steps,
+      long signedAt) {
     ContractVersion version = contract.versions.held();
-
+    if (version.settled()) {
+      contract.waits.settled(signedAt);
+    }
     c.batches.count(steps.size());
     if (!version.lease().equals(before.lease())) {
       contract.funding.standOn(c.lease(version.lease()).terms());
@@ -39,7 +45,8 @@ final class ContractOutcomes {
       }
     }
     contract.untold.add(
-        StepEvents.of(c, contract, version, steps, before.state(), before.lease().isZero()));
+        StepEvents.of(
+            c, contract, version, steps, before.state(), before.lease().isZero(), signedAt));
     for (Step step : steps) {
       record(c, contract, before, step);
     }

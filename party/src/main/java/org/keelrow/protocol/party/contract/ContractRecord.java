@@ -84,7 +84,8 @@ public final class ContractRecord {
         contract.routing.stays(),
         contract.asks.interestById(contract.side.other()),
         contract.margining.limit(),
-        MarginSteps.blocker(contract));
+        MarginSteps.blocker(contract),
+        StepDates.unbooked(contract));
   }
 
   /** A stored contract's terms, or null if there is none. */

@@ -301,18 +301,16 @@ final class ContractState extends Defended {
 
   private void dispute(Dispute next, long height) {
     if (!isDisputed() && versions.held().settled()) {
-      waits.keepSettlement();
+      waits.settled(progressedAt()); // Release 0.9.0 kept it only from here on.
     }
     dispute = next;
     waits.progressed(height);
     changed();
   }
 
-  /** When it last made progress, or was settled if it has been claimed since. */
+  /** When it last made progress or, if it is settled, when that was signed. */
   long progressedAt() {
-    return isDisputed() && versions.held().settled()
-        ? waits.settlingSince().orElse(waits.since())
-        : waits.since();
+    return standing().settled() ? waits.settlingSince().orElse(waits.since()) : waits.since();
   }
 
   /** It goes on from this floor, and does not thaw again before that later height. */
@@ -331,6 +329,7 @@ final class ContractState extends Defended {
   void dropProposals() {
     overtaken = List.of();
     versions.dropPending();
+    waits.optionEnded();
     save();
   }
 

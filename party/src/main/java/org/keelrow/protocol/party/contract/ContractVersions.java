@@ -24,18 +24,19 @@ final class ContractVersions {
   private ContractVersions() {}
 
   static void onProposal(
-      ContractContext c, ContractState contract, Proposal<ContractVersion, Step> proposal) {
+      ContractContext c, ContractState contract, ContractMessage.Propose message) {
+    Proposal<ContractVersion, Step> proposal = message.proposal();
     ContractVersion version = proposal.version();
     Versions.Reception reception = contract.versions.receive(version);
     if (reception == Versions.Reception.REPEAT_ACCEPTANCE) {
       repeatAcceptance(c, contract);
     } else if (reception == Versions.Reception.KEEP) {
-      contract.inFlight.parked = proposal;
+      contract.inFlight.parked = message;
     } else if (reception == Versions.Reception.IGNORE) {
       JointVersions.onIgnored(c, contract, version);
     } else if (contract.maySign()
         && c.isBy(contract.peer(), proposal.signature(), version.digest(c.network))) {
-      consider(c, contract, proposal, reception == Versions.Reception.CONSIDER);
+      consider(c, contract, message, reception == Versions.Reception.CONSIDER);
     }
   }
 
@@ -68,8 +69,9 @@ final class ContractVersions {
         && HeldProposals.mayLeave(c, mine.version())
         && c.isBy(contract.peer(), others, mine.version().digest(c.network))) {
       ContractVersion before = contract.versions.held();
+      long signedAt = StepDates.ofOwn(c, contract, mine.changes());
       contract.complete(mine.version(), mine.signature(), others);
-      ContractOutcomes.completed(c, contract, before, mine.changes());
+      ContractOutcomes.completed(c, contract, before, mine.changes(), signedAt);
     }
   }
 
@@ -89,7 +91,7 @@ final class ContractVersions {
 
   /** Considers a parked proposal again, repeats one that is overdue, or proposes the next. */
   static void advance(ContractContext c, ContractState contract) {
-    Proposal<ContractVersion, Step> parked = contract.inFlight.parked;
+    ContractMessage.Propose parked = contract.inFlight.parked;
     contract.inFlight.parked = null;
     if (!contract.maySign()) {
       return;
@@ -183,8 +185,9 @@ final class ContractVersions {
   private static void consider(
       ContractContext c,
       ContractState contract,
-      Proposal<ContractVersion, Step> proposal,
+      ContractMessage.Propose message,
       boolean mayAccept) {
+    Proposal<ContractVersion, Step> proposal = message.proposal();
     ContractSteps next = new ContractSteps(c, contract);
     List<Objection> objections = new ArrayList<>();
     Set<Long> agreed = new HashSet<>();
@@ -197,7 +200,7 @@ final class ContractVersions {
         next.apply(step);
       } catch (Refused refused) {
         if (refused.code() == Refusal.NOT_READY && mayAccept) {
-          contract.inFlight.parked = proposal;
+          contract.inFlight.parked = message;
           return;
         }
         objections.add(new Objection(i, refused.code()));
@@ -210,9 +213,10 @@ final class ContractVersions {
         && objections.isEmpty()
         && version.equals(version.joint() && paysTheSame ? worked.asJoint() : worked)) {
       ContractVersion before = contract.versions.held();
+      long signedAt = StepDates.ofOthers(c, contract, message);
       contract.complete(version, JointVersions.accept(c, contract, version), proposal.signature());
       ContractNotices.onAccepted(c, contract, before, proposal.changes());
-      ContractOutcomes.completed(c, contract, before, proposal.changes());
+      ContractOutcomes.completed(c, contract, before, proposal.changes(), signedAt);
       sendAcceptance(c, contract);
     } else {
       contract.versions.refuse(version);
@@ -238,9 +242,7 @@ final class ContractVersions {
       return;
     }
     contract.inFlight.heldProposalIn = 0;
-    // Only a settlement at maturity relies on the ledger; a mark must not wait for a block.
-    long height = proposal.version().settled() ? c.height() : 0;
-    c.outbox.send(contract.peer(), new ContractMessage.Propose(height, proposal));
+    c.outbox.send(contract.peer(), StepDates.propose(c, contract, proposal));
   }
 
   private static void sendAcceptance(ContractContext c, ContractState contract) {

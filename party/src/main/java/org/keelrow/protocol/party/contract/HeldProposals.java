@@ -2,7 +2,6 @@ package org.keelrow.protocol.party.contract;
 
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.doc.ContractVersion;
-import org.keelrow.protocol.message.ContractMessage;
 import org.keelrow.protocol.message.Proposal;
 import org.keelrow.protocol.party.seam.LeaseFacts;
 
@@ -50,7 +49,7 @@ final class HeldProposals {
     } else if (lease.mayBack() && contract.maySign()) {
       contract.inFlight.heldProposalIn = 0;
       c.outbox.send(
-          contract.peer(), new ContractMessage.Propose(0, proposal), c.batches.isSaved(signedIn));
+          contract.peer(), StepDates.propose(c, contract, proposal), c.batches.isSaved(signedIn));
     }
   }
 }

@@ -14,7 +14,7 @@ import org.keelrow.protocol.rules.MarginRules;
 
 /** Tells a portfolio's owner of its payments, and of each stage of a call that is not met. */
 final class MarginEvents {
-  /** A close-out is told last, even if a late version dates it before a call that was told. */
+  /** A close-out is told last, and once, whatever comes to stand after it. */
   private static final long LAST = LeaseVersion.MAX_HEIGHT;
 
   private MarginEvents() {}
@@ -51,6 +51,16 @@ final class MarginEvents {
       if (margin.closedOut()) {
         closedOut(c, contract, rules, margin);
       }
+    }
+  }
+
+  /**
+   * Another state stands, with calls of its own, which may be earlier than those that were told.
+   */
+  static void onNewState(ContractState contract) {
+    long told = contract.margining.toldUpTo();
+    if (told != 0 && told != LAST) {
+      contract.margining.told(0);
     }
   }
 

@@ -131,6 +131,7 @@ final class Portfolios {
     }
     if (!step.isPathOnly()) {
       contract.margining.startAfresh();
+      MarginEvents.onNewState(contract);
     }
   }
 

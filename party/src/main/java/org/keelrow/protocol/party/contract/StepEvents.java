@@ -24,17 +24,19 @@ final class StepEvents {
       ContractVersion version,
       List<Step> steps,
       Blob before,
-      boolean opens) {
+      boolean opens,
+      long signedAt) {
     List<Untold> events = List.of();
+    long number = version.number();
     for (Step step : steps) {
-      if (!ContractRepeats.isMark(c, contract, step)) {
-        events = ShortLived.add(events, of(c, contract, version, step, before, opens));
+      if (ContractRepeats.isMark(c, contract, step)) {
+        continue;
       }
+      long kept = StepDates.kept(c, contract, number, signedAt);
+      events = ShortLived.add(events, of(c, contract, version, step, before, opens).signedAt(kept));
       if (Portfolios.tradeId(c, contract, step) != null) {
-        long number = version.number();
-        events =
-            ShortLived.add(
-                events, new Untold(number, Event.Kind.TRADED, number, "", step.operation()));
+        Untold traded = new Untold(number, Event.Kind.TRADED, number, "", step.operation());
+        events = ShortLived.add(events, traded.signedAt(kept));
       }
     }
     return events;
@@ -76,7 +78,7 @@ final class StepEvents {
   static void askFailsIfUndone(ContractState contract, Step step, String asked) {
     long held = contract.versions.held().number();
     contract.untold.add(
-        List.of(new Untold(held, Event.Kind.ASK_FAILED, step.id(), asked, Blob.EMPTY, true)));
+        List.of(new Untold(held, Event.Kind.ASK_FAILED, step.id(), asked, Blob.EMPTY, true, 0)));
   }
 
   /** Notes those that count. Of those that a freeze has killed, it notes only the failures. */
@@ -111,26 +113,26 @@ final class StepEvents {
   }
 
   static void note(ContractContext c, ContractState contract, Untold event) {
-    if (event.kind() == Event.Kind.CONTRACT_OPENED
-        || event.kind() == Event.Kind.CONTRACT_FAILED
-        || event.kind() == Event.Kind.ASK_FAILED) {
-      c.book(event.kind(), contract, event.amount(), event.text());
-    } else if (event.kind() == Event.Kind.TRADED) {
-      String text =
-          c.lacksRules(contract)
-              ? ""
-              : c.rulesOf(contract).describe(contract.terms.params(), event.before());
-      c.journal.note(
-          event.kind(),
-          contract.address,
-          event.amount(),
-          Out.fitted(text, Event.MAX_TEXT),
-          ContractContext.bookingOf(contract),
-          new Former.Operation(event.before()));
-    } else {
-      Former former = event.before().size() == 0 ? null : new Former.State(event.before());
-      c.journal.note(event.kind(), contract.address, event.amount(), event.text(), null, former);
+    Event.Kind kind = event.kind();
+    if (kind == Event.Kind.CONTRACT_FAILED || kind == Event.Kind.ASK_FAILED) {
+      c.book(kind, contract, event.amount(), event.text());
+      return;
     }
+    boolean traded = kind == Event.Kind.TRADED;
+    String text =
+        traded && !c.lacksRules(contract)
+            ? c.rulesOf(contract).describe(contract.terms.params(), event.before())
+            : event.text();
+    Former state = event.before().size() == 0 ? null : new Former.State(event.before());
+    c.journal.note(
+        kind,
+        contract.address,
+        event.amount(),
+        Out.fitted(text, Event.MAX_TEXT),
+        traded || kind == Event.Kind.CONTRACT_OPENED ? ContractContext.bookingOf(contract) : null,
+        traded ? new Former.Operation(event.before()) : state,
+        event.signedAt(),
+        event.version() == contract.inFlight.undatedVersion);
   }
 
   /** The event of a contract whose last lease has paid. */
@@ -146,21 +148,25 @@ final class StepEvents {
             payout
                 - contract.funding.stakes().of(contract.side)
                 + Portfolios.paid(c, contract, last),
-            last.settled() ? contract.progressedAt() : c.height());
+            last.settled() || contract.reason().equals(ContractView.BY_AGREEMENT)
+                ? contract.progressedAt()
+                : c.height());
     c.journal.note(
         Event.Kind.CONTRACT_ENDED,
         contract.address,
         payout,
         contract.reason(),
         ContractContext.bookingOf(contract),
-        former);
+        former,
+        0,
+        false);
   }
 
   /**
    * No report values any other, and a running balance has a step for each payment. One whose rules
    * are missing may be either.
    */
-  private static boolean followsPrices(ContractContext c, ContractState contract) {
+  static boolean followsPrices(ContractContext c, ContractState contract) {
     return c.lacksRules(contract)
         || !c.rulesOf(contract).publishers(contract.terms.params()).isEmpty();
   }

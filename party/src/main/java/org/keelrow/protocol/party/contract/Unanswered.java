@@ -25,7 +25,8 @@ final class Unanswered {
             && contract.versions.anyPending(step -> isAnOption(c, contract, step));
     if (exposed) {
       contract.waits.optionGiven(c.height());
-    } else {
+    } else if (!contract.isDisputed()) {
+      // A claim may yet show the step complete, and it is dated by its signature.
       contract.waits.optionEnded();
     }
     if (exposed

@@ -20,10 +20,20 @@ final class UntoldSteps extends Stored.Part {
    *     has one has no text, so the two are stored in one place.
    * @param ifUndone whether it is the failure of an ask that the version has, and so is told only
    *     if a freeze kills the version. Its text then says only what was asked.
+   * @param signedAt the block that the step belongs to, or 0 if that is not kept
    */
   record Untold(
-      long version, Event.Kind kind, long amount, String text, Blob before, boolean ifUndone)
+      long version,
+      Event.Kind kind,
+      long amount,
+      String text,
+      Blob before,
+      boolean ifUndone,
+      long signedAt)
       implements Writable {
+    /** Stands before the kind, and is none. */
+    private static final int DATED = 255;
+
     Untold {
       Malformed.unless(
           changesTheState(kind) ? text.isEmpty() : before.size() == 0, "it could not be stored");
@@ -31,26 +41,37 @@ final class UntoldSteps extends Stored.Part {
     }
 
     Untold(long version, Event.Kind kind, long amount, String text, Blob before) {
-      this(version, kind, amount, text, before, false);
+      this(version, kind, amount, text, before, false, 0);
     }
 
     Untold(long version, Event.Kind kind, long amount, String text) {
       this(version, kind, amount, text, Blob.EMPTY);
     }
 
+    Untold signedAt(long height) {
+      return new Untold(version, kind, amount, text, before, ifUndone, height);
+    }
+
     static Untold read(In in) {
       long version = in.count();
+      long signedAt = in.skips(DATED) ? in.count() : 0;
       Event.Kind kind = in.choice(Event.Kind.values());
       long amount = in.signed();
       boolean ifUndone = kind == Event.Kind.ASK_FAILED && in.flag();
       return changesTheState(kind)
-          ? new Untold(version, kind, amount, "", Blob.read(in, ContractVersion.MAX_STATE))
-          : new Untold(version, kind, amount, in.text(Event.MAX_TEXT), Blob.EMPTY, ifUndone);
+          ? new Untold(
+              version, kind, amount, "", Blob.read(in, ContractVersion.MAX_STATE), false, signedAt)
+          : new Untold(
+              version, kind, amount, in.text(Event.MAX_TEXT), Blob.EMPTY, ifUndone, signedAt);
     }
 
     @Override
     public void write(Out out) {
-      out.count(version).choice(kind).signed(amount);
+      out.count(version);
+      if (signedAt > 0) {
+        out.u8(DATED).count(signedAt);
+      }
+      out.choice(kind).signed(amount);
       if (kind == Event.Kind.ASK_FAILED) {
         out.flag(ifUndone);
       }
@@ -76,6 +97,21 @@ final class UntoldSteps extends Stored.Part {
 
   List<Untold> all() {
     return all;
+  }
+
+  /**
+   * Whether an ask's outcome waits for one of them.
+   *
+   * @param version the one that has its step, or -1 if it has failed
+   */
+  boolean decide(long ask, long version) {
+    return all.stream()
+        .anyMatch(
+            untold ->
+                untold.kind == Event.Kind.ASK_FAILED
+                    ? untold.amount == ask
+                    : untold.version == version
+                        || (version < 0 && untold.kind == Event.Kind.CONTRACT_FAILED));
   }
 
   /** Whether the open is among them, in a higher version than this. */

@@ -32,9 +32,7 @@ final class Waits extends Stored.Part {
     return signedAt;
   }
 
-  /**
-   * When this end first offered to settle it at maturity, or {@link #keepSettlement settled} it.
-   */
+  /** When this end first offered to settle it at maturity, or signed its settlement. */
   OptionalLong settlingSince() {
     return settlingSince;
   }
@@ -88,9 +86,8 @@ final class Waits extends Stored.Part {
     }
   }
 
-  /** Its last progress was its settlement, whose height a claim must not hide. */
-  void keepSettlement() {
-    settlingSince = Heights.of(since);
+  void settled(long signedAt) {
+    settlingSince = Heights.of(signedAt);
     save();
   }
 

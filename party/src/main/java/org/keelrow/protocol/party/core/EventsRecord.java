@@ -87,7 +87,8 @@ public final class EventsRecord {
         event.booking(),
         event.orEarlier(),
         event.payment(),
-        event.former());
+        event.former(),
+        event.delay());
   }
 
   private String textOf(Event event) {

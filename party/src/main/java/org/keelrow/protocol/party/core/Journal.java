@@ -256,14 +256,21 @@ public final class Journal {
     money(kind, subject, Event.LEDGER, 0, 0, amount, text, booking);
   }
 
-  /** Notes a contract's step or its end, with what it was until then. */
+  /**
+   * Notes a contract's step or its end, with what it was until then.
+   *
+   * @param signedAt the block that the step belongs to, or 0 if that is not kept
+   * @param orEarlier whether that block is not kept, and was long ago
+   */
   public void note(
       Event.Kind kind,
       Hash contract,
       long amount,
       String text,
       @Nullable Booking booking,
-      @Nullable Former former) {
+      @Nullable Former former,
+      long signedAt,
+      boolean orEarlier) {
     lastHeight = height();
     add(
         new Event(
@@ -277,9 +284,10 @@ public final class Journal {
             amount,
             text,
             booking,
-            false,
+            orEarlier,
             null,
-            former));
+            former,
+            signedAt == 0 ? 0 : Math.max(0, lastHeight - signedAt)));
   }
 
   public boolean hasFresh() {
