@@ -10,6 +10,7 @@ import os
 import sys
 
 from keelrow import Client
+from keelrow.v1.common_pb2 import Forward
 from keelrow.v1.queries_pb2 import EventQuery, PartyQuery
 from keelrow.v1.results_pb2 import BookQuery
 
@@ -19,7 +20,13 @@ def report(node: Client, party: str) -> None:
     if book.portfolios_left_out:
         sys.exit("The node has lost events, so it cannot give the portfolios' positions.")
     rows = [
-        {"index": row.index, "month": row.month, "net_lots": row.lots_bought - row.lots_sold}
+        {
+            "index": row.index,
+            "publisher": row.publisher.name,
+            "unit": Forward.Unit.Name(row.unit).lower(),
+            "month": row.month,
+            "net_lots": row.lots_bought - row.lots_sold,
+        }
         for row in book.rows
         if row.lots_bought or row.lots_sold
     ]

@@ -13,6 +13,6 @@ midnight before the first block there are none, and the shorter spell is taken f
 **Options that lost.** The first passing would be wrong after a fast clock. The cut that misplaces the fewest blocks would be too, if the clock was fast for
 longer than the rest of its day. A report cannot give each event its own day, as the statement does, since it undoes steps in their order.
 
-**Left open.** A slow clock that runs through a midnight at which the ledger had already been still moves the end of that one day.
+**Left open.** A slow clock that ran through a midnight still moved the end of that day. That became [office-8](office-8.md), whose fix replaced this one.
 
-**Test.** `BlockClockTest`.
+**Test.** `LedgerCalendarTest`.

@@ -187,12 +187,17 @@ public record ForwardTerms(
   }
 
   /** Its maturity if that has come by this height, and otherwise the next at which it could. */
-  long maturity(Fixings fixings, long height) {
+  public long maturity(Fixings fixings, long height) {
     if (waits == null || height < cutOff) {
       return cutOff;
     }
     // Nothing that is posted from now on counts any sooner.
     return Math.min(settlement(fixings).maturity(), height + waits.correction());
+  }
+
+  /** Whether any of its pricing dates has been posted. */
+  public boolean hasValues(Fixings fixings) {
+    return settlement(fixings).missing().size() < dates.all().size();
   }
 
   public Settlement settlement(Fixings fixings) {

@@ -1,12 +1,18 @@
 package org.keelrow.cli.client;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toSet;
+
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import org.keelrow.api.Errors;
 import org.keelrow.api.v1.Book;
@@ -18,6 +24,7 @@ import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.Position;
 import org.keelrow.api.v1.Positions;
 import org.keelrow.cli.text.Dollars;
+import org.keelrow.cli.text.Failure;
 import org.keelrow.cli.text.Table;
 import org.keelrow.cli.text.Words;
 import org.keelrow.protocol.rules.IndexNames;
@@ -90,7 +97,7 @@ public final class BookCommands {
     }
     BookQuery query = shape.query(session).setTo(day.map(LocalDate::toString).orElse("")).build();
     Book book = session.calls().getBook(query);
-    List<Column> columns = keys(query);
+    List<Column> columns = keys(query, book);
     if (query.getByList().contains(Grouping.INDEX)) {
       columns.addAll(lots(query.getByList().contains(Grouping.MONTH)));
     }
@@ -119,7 +126,7 @@ public final class BookCommands {
   static void result(Days days, Shape shape, Session session) {
     BookQuery query = shape.query(session).setFrom(days.from()).setTo(days.to()).build();
     Book book = session.calls().getBook(query);
-    List<Column> columns = keys(query);
+    List<Column> columns = keys(query, book);
     if (!book.getResultUnknown()) {
       columns.add(new Column(">before", row -> Dollars.change(row.getBefore())));
     }
@@ -127,18 +134,34 @@ public final class BookCommands {
     print(book, columns, "No forward was open.", session);
   }
 
-  private static List<Column> keys(BookQuery query) {
+  private static List<Column> keys(BookQuery query, Book book) {
     List<Column> columns = new ArrayList<>();
     for (Grouping by : query.getByList()) {
       columns.add(
           switch (by) {
-            case INDEX -> new Column("index", BookRow::getIndex);
+            case INDEX -> new Column("index", indexNames(book));
             case MONTH -> new Column("month", BookRow::getMonth);
             case COUNTERPARTY -> new Column("with", row -> row.getCounterparty().getName());
             default -> new Column("book", row -> row.getBook().isEmpty() ? "-" : row.getBook());
           });
     }
     return columns;
+  }
+
+  /** Names an index's publisher and unit if another row has the same index under others. */
+  private static Function<BookRow, String> indexNames(Book book) {
+    Function<BookRow, String> inFull =
+        row ->
+            "%s (%s, %s)"
+                .formatted(row.getIndex(), row.getPublisher().getName(), Words.of(row.getUnit()));
+    Map<String, Set<String>> sources =
+        book.getRowsList().stream()
+            .collect(groupingBy(row -> IndexNames.key(row.getIndex()), mapping(inFull, toSet())));
+    return row ->
+        row.hasPublisher()
+                && sources.getOrDefault(IndexNames.key(row.getIndex()), Set.of()).size() > 1
+            ? inFull.apply(row)
+            : row.getIndex();
   }
 
   private static List<Column> lots(boolean ofOneMonth) {
@@ -236,6 +259,7 @@ public final class BookCommands {
         throw new UncheckedIOException(e);
       }
       remarks(book).forEach(session.screen()::note);
+      requireNoDoubt(book);
       return;
     }
     Table table = Table.of(columns.stream().map(Column::heading).toArray(String[]::new));
@@ -255,6 +279,14 @@ public final class BookCommands {
           }
           remarks(book).forEach(screen::say);
         });
+    requireNoDoubt(book);
+  }
+
+  /** Comes after the figures are printed, so that no script takes them for certain. */
+  static void requireNoDoubt(Book book) {
+    if (book.getDoubtsCount() > 0) {
+      throw new Failure(Failure.Exit.PARTLY, String.join("\n", book.getDoubtsList()));
+    }
   }
 
   private static List<String> cells(List<Column> columns, BookRow row) {
@@ -283,19 +315,6 @@ public final class BookCommands {
                   total.getLowOnTheirCollateral(),
                   total.getNearestCapPpm() / 10_000,
                   nearestName(total)));
-    }
-    if (book.getResultUnknown()) {
-      remarks.add("The result is not known, since some of the node's events cannot be read.");
-    }
-    if (book.getPortfoliosLeftOut() > 0) {
-      remarks.add(
-          "That leaves out %s; see 'keelrow portfolio show'."
-              .formatted(Words.count(book.getPortfoliosLeftOut(), "portfolio")));
-    }
-    if (book.getContractsInDoubt() > 0) {
-      remarks.add(
-          "The figures may be wrong for %s that release 0.8.0 or an earlier one changed or ended since."
-              .formatted(Words.count(book.getContractsInDoubt(), "contract")));
     }
     return remarks;
   }

@@ -71,6 +71,10 @@ final class ContractText {
     return contract.hasAtCurve() ? contract.getAtCurve().getPrice() : position(contract).getMark();
   }
 
+  private static boolean isByFixings(Contract contract) {
+    return contract.hasAtCurve() && contract.getAtCurve().getDate().isEmpty();
+  }
+
   static Table list(List<Contract> contracts) {
     Table table =
         Table.of(
@@ -150,7 +154,7 @@ final class ContractText {
         contract.getState().getSettled() || contract.getPhase() == Contract.Phase.ENDED
             ? "Your gain"
             : contract.hasAtCurve() || contract.hasMargin()
-                ? "Gain at the curve"
+                ? "Gain at the " + (isByFixings(contract) ? "fixings" : "curve")
                 : contract.getTerms().hasForward() ? "Gain at the mark" : "Gain if settled now",
         valueOf(contract));
     contract.getRemarksList().forEach(remark -> facts.row("Note", remark));
@@ -211,10 +215,12 @@ final class ContractText {
         "Position",
         Words.lots(now.getLots(), terms.getUnit())
             + (contract.hasAtCurve()
-                ? ", worth %s by the curve of %s"
+                ? ", worth %s by the %s"
                     .formatted(
                         Dollars.price(contract.getAtCurve().getPrice(), terms.getUnit()),
-                        contract.getAtCurve().getDate())
+                        isByFixings(contract)
+                            ? "fixings"
+                            : "curve of " + contract.getAtCurve().getDate())
                 : ", marked at " + Dollars.price(now.getMark(), terms.getUnit())));
     facts.row(
         "Buyer's collateral",

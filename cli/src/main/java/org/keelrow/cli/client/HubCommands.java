@@ -41,10 +41,12 @@ public final class HubCommands {
                 addLine(
                     neighbours, line.getNeighbour().getName(), line.getEarned(), line.getPaid()));
     addLine(neighbours, "In all", report.getEarned(), report.getPaid());
-    Table days = Table.of("day from (UTC)", ">received", ">passed on", ">net");
+    Table days = Table.of("day (UTC)", ">received", ">passed on", ">net");
     report
         .getByDayList()
-        .forEach(line -> addLine(days, line.getBegan(), line.getEarned(), line.getPaid()));
+        .forEach(
+            line ->
+                addLine(days, line.getBegan().split("T", 2)[0], line.getEarned(), line.getPaid()));
     session.print(
         report,
         screen -> {

@@ -196,11 +196,8 @@ public final class MoneyCommands {
     Table months = Table.of("booked in", ">gain", ">interest", ">fees", ">bonds lost", ">net");
     totals.getMonthsList().forEach(month -> addProfit(months, month.getMonth(), month.getProfit()));
     addProfit(months, "In all", totals.getProfit());
-    Book today =
-        session.json()
-            ? Book.getDefaultInstance()
-            : session.calls().getBook(BookQuery.newBuilder().setParty(session.party()).build());
-    long unbooked = today.getTotal().getRealised() - today.getTotal().getRealisedInPortfolios();
+    Book last = session.json() ? Book.getDefaultInstance() : lastDay(days, session);
+    long unbooked = last.getTotal().getRealised() - last.getTotal().getRealisedInPortfolios();
     session.print(
         page,
         screen -> {
@@ -209,13 +206,13 @@ public final class MoneyCommands {
           screen.show(months);
           if (unbooked != 0) {
             screen.say(
-                ("This leaves out %s that open forwards have realised, which is booked when they"
-                        + " end. 'keelrow positions' gives it for each month.")
-                    .formatted(Dollars.change(unbooked)));
+                ("This leaves out %1$s that open forwards have realised up to %2$s, which is booked when they"
+                        + " end. 'keelrow positions --as-of %2$s' gives it for each month.")
+                    .formatted(Dollars.change(unbooked), last.getTo()));
           }
-          if (today.getRowsCount() > 0 && !today.getResultUnknown() && days.to().isEmpty()) {
+          if (last.getRowsCount() > 0 && !last.getResultUnknown() && days.to().isEmpty()) {
             screen.say(
-                BookCommands.summary(today) + " 'keelrow profit --by index' gives its parts.");
+                BookCommands.summary(last) + " 'keelrow profit --by index' gives its parts.");
           }
           if (totals.getContractsLeftOut() > 0) {
             screen.say(
@@ -223,6 +220,22 @@ public final class MoneyCommands {
                     .formatted(Words.count(totals.getContractsLeftOut(), "contract")));
           }
         });
+    BookCommands.requireNoDoubt(last);
+  }
+
+  /**
+   * The cash of a range needs fewer events than its last day's book, so it is shown without that.
+   */
+  private static Book lastDay(Days days, Session session) {
+    try {
+      return session
+          .calls()
+          .getBook(BookQuery.newBuilder().setParty(session.party()).setTo(days.to()).build());
+    } catch (StatusRuntimeException failure) {
+      return Book.newBuilder()
+          .addDoubts("What open forwards have realised is not known: " + Errors.detailOf(failure))
+          .build();
+    }
   }
 
   private static void addProfit(Table table, String name, Profit profit) {

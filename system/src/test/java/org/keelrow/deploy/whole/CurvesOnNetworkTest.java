@@ -24,6 +24,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -165,7 +166,32 @@ class CurvesOnNetworkTest {
       assertThat(book.getDays(3).getDate()).isEqualTo("" + fourth);
       assertThat(book.getTotal().getResult()).isEqualTo(book.getDays(3).getSoFar());
       assertThat(book.getContractsInDoubt()).isZero();
+      for (String day : List.of("" + first, "" + second, "" + third)) {
+        assertThat(nets("bob", day))
+            .isEqualTo(nets("alice", day).stream().map(net -> 0 - net).toList());
+      }
+      assertThat(as("alice", "profit --to " + second).done()).doesNotContain("leaves out");
+      assertThat(as("alice", "profit --to " + third).done())
+          .contains("+$14,000.00 that open forwards have realised up to " + third);
     }
+
+    setLedgerToNoonOf(third);
+    await("the step back", () -> ledgerDay().equals(third));
+    for (String report : List.of("positions", "positions --csv", "profit --by book", "profit")) {
+      assertThat(as("alice", report).failed(5)).contains("clock was put back");
+    }
+  }
+
+  /** Each row's net lots and result. */
+  private List<Double> nets(String party, String day) {
+    return as(party, "positions --csv --as-of " + day)
+        .done()
+        .lines()
+        .skip(1)
+        .map(line -> line.split(",", -1))
+        .flatMap(cells -> Stream.of(cells[13], cells[22]))
+        .map(Double::valueOf)
+        .toList();
   }
 
   @Test

@@ -1,12 +1,11 @@
 package org.keelrow.node.api.books;
 
 import java.time.LocalDate;
-import java.time.ZoneOffset;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.keelrow.node.Host;
-import org.keelrow.node.api.common.BlockClock;
+import org.keelrow.node.api.common.LedgerCalendar;
 import org.keelrow.node.api.common.Names;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Event;
@@ -37,10 +36,10 @@ public final class EndedToday {
   synchronized void addTo(PositionBook book, List<ContractView> settled) {
     Views views = host.views(account);
     long last = host.lastEvent(account);
-    LocalDate today = LocalDate.now(ZoneOffset.UTC);
+    LedgerCalendar calendar = LedgerCalendar.of(host);
+    LocalDate today = LocalDate.ofEpochDay(calendar.today());
     if (!today.equals(day)) {
-      read =
-          new EventRange(0, last).within(today.toString(), "", views, BlockClock.of(host)).after();
+      read = new EventRange(0, last).within(today.toString(), "", views, calendar.clock()).after();
       day = today;
       ended.clear();
       sums = new PositionBook(names);

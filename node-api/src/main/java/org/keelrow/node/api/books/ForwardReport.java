@@ -70,8 +70,7 @@ public record ForwardReport(StripTerms strip, Fixings fixings) {
       return;
     }
     if (strip.isStrip()) {
-      // A later claim replaces the reason, and a frozen contract settles with no version.
-      boolean settled = view.version().settled() || view.reason().equals(ContractView.BY_AGREEMENT);
+      boolean settled = view.isSettled();
       addMonths(
           shown.getStateBuilder().getForwardBuilder(),
           state,
@@ -120,6 +119,7 @@ public record ForwardReport(StripTerms strip, Fixings fixings) {
     double worth = 0;
     long usedPpm = 0;
     int date = Integer.MAX_VALUE;
+    boolean priced = false;
     for (StripState.Holding month : state.holdings(strip)) {
       buyers += month.realised();
       if (month.lots() > 0) {
@@ -130,14 +130,16 @@ public record ForwardReport(StripTerms strip, Fixings fixings) {
         worth += (double) price * month.lots();
         usedPpm = Math.max(usedPpm, month.usedPpmAt(price));
         date = Math.min(date, value.curveDate().orElse(date));
+        priced =
+            priced || value.basis() == MonthValue.Basis.CURVE || month.terms().hasValues(fixings);
       }
     }
-    if (date < Integer.MAX_VALUE) {
+    if (priced) {
       shown
           .getAtCurveBuilder()
           .setPrice(Math.round(worth / lots))
           .setValue(view.side() == strip.first().buyer() ? buyers : -buyers)
-          .setDate(LocalDate.ofEpochDay(date).toString())
+          .setDate(date == Integer.MAX_VALUE ? "" : LocalDate.ofEpochDay(date).toString())
           .setCapUsedPpm(usedPpm);
     }
   }
@@ -199,7 +201,7 @@ public record ForwardReport(StripTerms strip, Fixings fixings) {
           strip.isStrip()
               ? ForwardOutcome.newBuilder().setByIndex(true).build()
               : byIndex(terms, state));
-    } else if (view.version().settled() || view.reason().equals(ContractView.BY_AGREEMENT)) {
+    } else if (view.isSettled()) {
       long buyers = view.side() == terms.buyer() ? shown.getValue() : -shown.getValue();
       agreedPrice(state, buyers, view.progressedAt())
           .ifPresent(shown.getOutcomeBuilder()::setPrice);

@@ -7,6 +7,7 @@ import org.keelrow.api.v1.Profit;
 import org.keelrow.api.v1.ProfitPage;
 import org.keelrow.api.v1.ProfitQuery;
 import org.keelrow.node.api.common.BlockClock;
+import org.keelrow.node.api.common.LedgerCalendar;
 import org.keelrow.node.api.common.Names;
 import org.keelrow.node.api.common.Page;
 import org.keelrow.protocol.command.Booking;
@@ -35,8 +36,8 @@ public final class ProfitBook {
 
   public ProfitBook(Names names, BlockClock clock, ProfitQuery query) {
     this.names = names;
-    this.clock = clock;
-    this.times = new EventTimes(clock);
+    this.clock = new LedgerCalendar(clock).clock();
+    this.times = new EventTimes(this.clock);
     this.query = query;
     this.start = Page.hashAt(query.getPageToken());
     this.size = Page.size(query.getPageSize());

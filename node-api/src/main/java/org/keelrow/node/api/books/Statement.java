@@ -19,6 +19,7 @@ import org.keelrow.api.v1.StatementQuery;
 import org.keelrow.node.Host;
 import org.keelrow.node.api.common.BlockClock;
 import org.keelrow.node.api.common.Inputs;
+import org.keelrow.node.api.common.LedgerCalendar;
 import org.keelrow.node.api.common.Names;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.ChannelView;
@@ -57,7 +58,7 @@ public final class Statement {
     this.names = names;
     this.account = account;
     this.views = host.views(account);
-    this.clock = BlockClock.of(host);
+    this.clock = LedgerCalendar.of(host).clock();
   }
 
   /**

@@ -4,7 +4,9 @@
  * <p>{@code MonthValue} in {@code rules} is the one function that values a month. {@code DeskBook}
  * in {@code node-api} answers for any day from today's records and the events since that day, since
  * each step's event has the state before it and each end's has the terms. It keeps the last 45 days
- * in memory for as long as there is room, and reads a record again only after an event about it.
+ * in memory for as long as there is room, and reads a record again only after an event about it, or
+ * once a day is over. {@code LedgerCalendar} gives each block its day, and {@code BookDoubts} says
+ * why a book may be wrong.
  *
  * <p>A curve's price is for the whole month, with the days that were posted by the curve's date.
  * The other weekdays share what is left of it, and a later value takes the place of its day's

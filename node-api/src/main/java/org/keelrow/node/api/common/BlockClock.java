@@ -57,28 +57,9 @@ public record BlockClock(long height, Instant now, int blockMs, BlockTimes times
         : List.of(new BlockTimes.Span(heightAt(from), heightAt(to)));
   }
 
-  /**
-   * The block with which the ledger passed a time. If a clock was put back, it did so more than
-   * once. The last of those counts, unless it only ended a spell in which the clock was slow.
-   */
+  /** The block with which the ledger last passed a time. */
   public long firstFrom(Instant time) {
-    List<BlockTimes.Span> spans = between(time, LAST_TIME);
-    int n = spans.size() - 1;
-    while (n > 0 && wasSlowBetween(spans.get(n - 1), spans.get(n), time.toEpochMilli())) {
-      n--;
-    }
-    return spans.get(n).first();
-  }
-
-  /**
-   * A slow clock is put right by a jump, and is until then no later than the block before both
-   * spans. If there are none, the shorter spell is taken for the wrong one.
-   */
-  private boolean wasSlowBetween(BlockTimes.Span earlier, BlockTimes.Span later, long timeMs) {
-    return epochMsOf(later.first()) >= timeMs + blockMs
-        && (earlier.first() > 0
-            ? epochMsOf(later.first() - 1) <= epochMsOf(earlier.first() - 1)
-            : later.first() - earlier.end() < earlier.end());
+    return between(time, LAST_TIME).getLast().first();
   }
 
   public String timeOf(long block) {

@@ -16,15 +16,17 @@ final class BookCsv {
   private static final String HEADER =
       "from,to,index,publisher,unit,month,counterparty,book,contracts,bought,average_bought,sold,"
           + "average_sold,net,price,basis,curve_date,unrealised,realised,contracts_closed,closed,"
-          + "before,result,own_collateral,their_collateral";
+          + "before,result,own_collateral,their_collateral,doubts";
   private static final String END = "\r\n";
 
   private BookCsv() {}
 
   static String of(BookOrBuilder book) {
-    return book.getRowsList().stream()
-        .map(row -> String.join(",", cells(book, row)) + END)
-        .collect(Collectors.joining("", HEADER + END, ""));
+    boolean onlyDoubts = book.getRowsCount() == 0 && book.getDoubtsCount() > 0;
+    return (onlyDoubts ? List.of(BookRow.getDefaultInstance()) : book.getRowsList())
+        .stream()
+            .map(row -> String.join(",", cells(book, row)) + END)
+            .collect(Collectors.joining("", HEADER + END, ""));
   }
 
   private static List<String> cells(BookOrBuilder book, BookRow row) {
@@ -55,7 +57,8 @@ final class BookCsv {
         known ? dollars(row.getBefore()) : "",
         known ? dollars(row.getResult()) : "",
         dollars(row.getOwnCollateral()),
-        dollars(row.getTheirCollateral()));
+        dollars(row.getTheirCollateral()),
+        StatementRows.asText(String.join(" ", book.getDoubtsList())));
   }
 
   private static String word(Enum<?> constant) {

@@ -153,8 +153,10 @@ final class BookSums {
     if (byIndex && byMonth && row.getContracts() > 0) {
       RowSum.addPrice(
           row,
-          prices.computeIfAbsent(
-              sum.source.number(), _ -> RowSum.usualValue(sum.source, end.fixings)));
+          sum.hasForwards
+              ? prices.computeIfAbsent(
+                  sum.source.number(), _ -> RowSum.usualValue(sum.source, end.fixings))
+              : Months.inAPortfolio(sum.source.terms().usual(), end.fixings));
     }
     return row.build();
   }

@@ -1,8 +1,6 @@
 package org.keelrow.node.api.results;
 
 import java.lang.ref.SoftReference;
-import java.time.Duration;
-import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
@@ -13,8 +11,8 @@ import org.keelrow.api.v1.Book;
 import org.keelrow.api.v1.BookQuery;
 import org.keelrow.api.v1.BookQuery.Grouping;
 import org.keelrow.node.Host;
-import org.keelrow.node.api.common.BlockClock;
 import org.keelrow.node.api.common.Inputs;
+import org.keelrow.node.api.common.LedgerCalendar;
 import org.keelrow.node.api.common.Names;
 import org.keelrow.protocol.chain.FixingBook;
 import org.keelrow.protocol.chain.FixingsOfDay;
@@ -29,7 +27,6 @@ public final class DeskBook {
   private static final int DAYS_KEPT = 45;
 
   private static final int MOST_DAYS = 366;
-  private static final long DAY_MS = Duration.ofDays(1).toMillis();
   private static final Set<Grouping> GROUPINGS =
       Set.of(Grouping.INDEX, Grouping.MONTH, Grouping.COUNTERPARTY, Grouping.BOOK);
 
@@ -51,7 +48,7 @@ public final class DeskBook {
    * @param books by contract, the book that its blotter row names
    */
   public synchronized Book report(BookQuery query, Supplier<Map<Hash, String>> books) {
-    Days days = new Days(BlockClock.of(host));
+    LedgerCalendar days = LedgerCalendar.of(host);
     int today = days.today();
     int to = query.getTo().isEmpty() ? today : Math.min(today, Inputs.date("to", query.getTo()));
     int from = query.getFrom().isEmpty() ? to : Inputs.date("from", query.getFrom());
@@ -68,7 +65,7 @@ public final class DeskBook {
     Views views = host.views(account);
     TradeHistory history;
     try {
-      history = covering(views, days.endOf(from - 1) + 1, days.endOf(today - DAYS_KEPT));
+      history = covering(views, days.endOf(from - 1) + 1, days);
     } catch (MissingEvents | Refused away) {
       if (to < today) {
         throw away;
@@ -90,17 +87,21 @@ public final class DeskBook {
     Map<Hash, String> labels = by.contains(Grouping.BOOK) ? books.get() : Map.of();
     BookSums sums = new BookSums(by, labels, start, pricesOf(history, days, to));
     long last = days.endOf(to);
-    int inDoubt = 0;
     for (Trade trade : history.trades()) {
       if (trade.isKnown()) {
         sums.add(trade, last);
       }
-      inDoubt += !trade.isOther && trade.unclearUntil > start.height ? 1 : 0;
     }
     for (PortfolioResults portfolio : portfolios) {
       sums.add(portfolio, days.endOf(from - 1), last);
     }
-    sums.addTo(report.setContractsInDoubt(inDoubt), names);
+    sums.addTo(report, names);
+    BookDoubts.addTo(
+        report,
+        history,
+        start.height,
+        days.endOf(Math.min(to, today - 1)),
+        days.isInDoubt(from, to));
     if (query.getWithDays() && !report.getResultUnknown()) {
       addDays(report, history, portfolios, days, from, to);
     }
@@ -126,10 +127,12 @@ public final class DeskBook {
         .toList();
   }
 
-  private TradeHistory covering(Views views, long height, long oldestKept) {
+  private TradeHistory covering(Views views, long height, LedgerCalendar days) {
+    long oldestKept = days.endOf(days.today() - DAYS_KEPT);
     boolean keeps = height > oldestKept || oldestKept < 0;
     TradeHistory history = keeps ? kept.get() : null;
-    if (history == null || history.since() <= oldestKept) {
+    // A signature and a maturity have no event, so every record is read again once a day is over.
+    if (history == null || history.madeAt <= days.endOf(days.today() - 1)) {
       history = new TradeHistory(views, host.lastEvent(account), fixings);
     }
     if (keeps) {
@@ -150,7 +153,7 @@ public final class DeskBook {
       Book.Builder report,
       TradeHistory history,
       List<PortfolioResults> portfolios,
-      Days days,
+      LedgerCalendar days,
       int from,
       int to) {
     Months.Prices[] prices = new Months.Prices[to - from + 2];
@@ -188,27 +191,12 @@ public final class DeskBook {
     }
   }
 
-  private Months.Prices pricesOf(TradeHistory history, Days days, int day) {
+  private Months.Prices pricesOf(TradeHistory history, LedgerCalendar days, int day) {
     return history.months.at(
         day < days.today() ? new FixingsOfDay(fixings, day, days.endOf(day)) : fixings);
   }
 
   private static String dateOf(int day) {
     return LocalDate.ofEpochDay(day).toString();
-  }
-
-  /** Days in UTC, by the blocks' times, as the statement has them. */
-  private record Days(BlockClock clock) {
-    int today() {
-      return Math.toIntExact(Math.floorDiv(clock.epochMsOf(clock.height()), DAY_MS));
-    }
-
-    /** A day's last block, or -1 if there was none by then. Today has all that have come. */
-    long endOf(int day) {
-      if (day >= today()) {
-        return Long.MAX_VALUE - 1;
-      }
-      return Math.max(0, clock.firstFrom(Instant.ofEpochMilli((day + 1) * DAY_MS))) - 1;
-    }
   }
 }

@@ -34,7 +34,7 @@ record HeldPortfolio(
       return new HeldPortfolio(contract, terms, view.side(), state, Long.MAX_VALUE, 0);
     }
     long paid = view.side().pick(1, -1) * PortfolioState.of(state).paid();
-    long endedAt = view.version().settled() ? view.progressedAt() : endedBy;
+    long endedAt = view.isSettled() ? view.progressedAt() : endedBy;
     return new HeldPortfolio(
         contract, terms, view.side(), state, endedAt, paid + ViewMapping.valueOf(view, null));
   }

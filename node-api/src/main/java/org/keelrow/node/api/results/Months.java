@@ -3,7 +3,10 @@ package org.keelrow.node.api.results;
 import java.time.YearMonth;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.rules.Curves;
 import org.keelrow.protocol.rules.Fixings;
 import org.keelrow.protocol.rules.IndexNames;
 import org.keelrow.rules.ForwardTerms;
@@ -41,6 +44,24 @@ final class Months {
     return new Source(sources.size(), index, terms.dates().month(), terms);
   }
 
+  /**
+   * Until a month has values, a portfolio's lots have the price that their margin goes by. That
+   * never lapses, and a half day has no odd cent.
+   */
+  static MonthValue inAPortfolio(ForwardTerms month, Fixings fixings) {
+    Curves curves = new Curves(fixings, month.publisher());
+    if (curves.newest() instanceof Curves.Seal newest
+        && curves.price(newest, month.index(), month.unit().word(), month.dates().month())
+            instanceof Curves.Price price
+        && !month.hasValues(fixings)) {
+      return new MonthValue(
+          MonthValue.Basis.CURVE,
+          OptionalLong.of(price.value() / month.unit().parts()),
+          OptionalInt.of(price.date()));
+    }
+    return MonthValue.expected(month, fixings);
+  }
+
   /** Only for the months that are known by now. */
   Prices at(Fixings fixings) {
     return new Prices(fixings, sources.size(), months.size());
@@ -51,12 +72,14 @@ final class Months {
     final Fixings fixings;
     final long height;
     private final @Nullable MonthValue[] bySource;
+    private final @Nullable MonthValue[] inPortfolios;
     private final @Nullable MonthValue[] byMonth;
 
     private Prices(Fixings fixings, int sources, int months) {
       this.fixings = fixings;
       height = fixings.height();
       bySource = new MonthValue[sources];
+      inPortfolios = new MonthValue[sources];
       byMonth = new MonthValue[months];
     }
 
@@ -66,6 +89,15 @@ final class Months {
         value =
             height < month.terms.cutOff() ? of(month.source) : MonthValue.of(month.terms, fixings);
         byMonth[month.number] = value;
+      }
+      return value;
+    }
+
+    MonthValue inAPortfolio(Source source) {
+      MonthValue value = inPortfolios[source.number];
+      if (value == null) {
+        value = Months.inAPortfolio(source.terms, fixings);
+        inPortfolios[source.number] = value;
       }
       return value;
     }

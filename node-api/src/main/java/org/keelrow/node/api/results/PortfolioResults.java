@@ -84,7 +84,8 @@ final class PortfolioResults {
             boolean matured = own.hasMatured(slot, day.height);
             // Unlike a forward's, a month that matures with no index value takes its last curve's
             // price.
-            OptionalLong price = matured ? own.price(slot, 0, day.height) : day.of(month).price();
+            OptionalLong price =
+                matured ? own.price(slot, 0, day.height) : day.inAPortfolio(month.source()).price();
             found.add(monthOf(month, net, price, matured));
           }
         });

@@ -81,7 +81,7 @@ final class PortfolioTrades {
               .computeIfAbsent(slot, _ -> new TreeMap<>());
       Map.Entry<Long, Net> last = steps.isEmpty() ? Map.entry(0L, Net.NONE) : steps.lastEntry();
       steps.put(
-          Math.max(event.height(), last.getKey()),
+          Math.max(event.signedAt(), last.getKey()),
           last.getValue().plus(trade.lots(), trade.price()));
     }
   }

@@ -54,6 +54,7 @@ final class RowSum {
   private final Count ended = new Count();
   private final Count lowOnOwn = new Count();
   private final Count lowOnTheirs = new Count();
+  boolean hasForwards;
   private long unrealised;
   private long realised;
   private long inPortfolios;
@@ -97,6 +98,7 @@ final class RowSum {
       return;
     }
     open.add(trade);
+    hasForwards = true;
     unrealised += lot.gainAt(value);
     long lots = Math.abs(lot.lots());
     (lot.lots() > 0 ? bought : sold).add(lots, lot.month().terms().unit(), lot.price() * lots);

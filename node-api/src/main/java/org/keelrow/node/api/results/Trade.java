@@ -10,6 +10,7 @@ import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.rules.Fixings;
 import org.keelrow.rules.ClosedGains;
+import org.keelrow.rules.MonthValue;
 import org.keelrow.rules.StripState;
 import org.keelrow.rules.StripTerms;
 
@@ -38,8 +39,11 @@ final class Trade {
 
   long closedAt = Long.MAX_VALUE;
 
-  /** The height of the last change that an old release made, and so did not describe. */
+  /** The height of the last change that an old release or edition did not describe in full. */
   long unclearUntil = -1;
+
+  /** The earliest block that a step which has had no event yet can come to belong to. */
+  long unbookedSince = Long.MAX_VALUE;
 
   /** Whether it is known to be something other than a forward. */
   boolean isOther;
@@ -78,6 +82,26 @@ final class Trade {
             closed.gain(),
             fixings,
             closedAt);
+    closeIfMatured(fixings);
+  }
+
+  /** It is closed from its maturity on, however long its money takes and whichever end is off. */
+  void closeIfMatured(Fixings fixings) {
+    long height = Math.min(closedAt, fixings.height());
+    long maturity = 0;
+    for (Lot lot : latest) {
+      maturity = Math.max(maturity, lot.month().terms().maturity(fixings, height));
+    }
+    if (maturity > height) {
+      return;
+    } else if (closedAt == Long.MAX_VALUE) {
+      closedGains =
+          latest.stream()
+              .mapToLong(
+                  lot -> lot.realised() + lot.gainAt(MonthValue.of(lot.month().terms(), fixings)))
+              .toArray();
+    }
+    closedAt = maturity;
   }
 
   void changed(long event, long height, Blob before, Months months) {

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import org.keelrow.node.api.books.EventRange;
 import org.keelrow.node.api.books.ViewMapping;
+import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Booking;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Event;
@@ -26,13 +27,16 @@ import org.keelrow.rules.StripRules;
 final class TradeHistory {
   final Months months = new Months();
 
+  /** The height at which it read every record. */
+  final long madeAt;
+
   private final Fixings fixings;
   private final Map<Hash, Trade> trades = new LinkedHashMap<>();
 
   private final Map<Hash, HeldPortfolio> portfolios = new LinkedHashMap<>();
 
-  /** A freeze can put a contract back to an earlier version, and has no event. */
-  private final Set<Hash> disputed = new HashSet<>();
+  /** These can change with no event, as by a freeze or a step that comes to nothing. */
+  private final Set<Hash> undecided = new HashSet<>();
 
   /** The events after the first of these, up to and with the second, have been read. */
   private long unread;
@@ -46,6 +50,7 @@ final class TradeHistory {
    */
   TradeHistory(Views views, long lastEvent, Fixings fixings) {
     this.fixings = fixings;
+    madeAt = fixings.height();
     unread = lastEvent;
     read = lastEvent;
     views.contracts(
@@ -66,6 +71,11 @@ final class TradeHistory {
     return portfolios.values();
   }
 
+  /** Whether it is a forward or a portfolio, or may be one. */
+  boolean isBooked(Trade trade) {
+    return !trade.isOther || portfolios.containsKey(trade.address);
+  }
+
   /** The first height whose events it has. */
   long since() {
     return since;
@@ -73,7 +83,7 @@ final class TradeHistory {
 
   /** Takes in all the events from a height on. */
   void cover(Views views, long lastEvent, long height) {
-    Set<Hash> stale = new HashSet<>(disputed);
+    Set<Hash> stale = new HashSet<>(undecided);
     new EventRange(read, lastEvent)
         .readOn(
             views,
@@ -85,7 +95,8 @@ final class TradeHistory {
               return true;
             });
     for (Hash address : stale) {
-      disputed.remove(address);
+      undecided.remove(address);
+      tradeOf(address).unbookedSince = Long.MAX_VALUE;
       // One that has ended since those events has another to come.
       if (views.contract(address) instanceof ContractView view
           && (view.phase() != ContractView.Phase.ENDED || !tradeOf(address).isKnown())) {
@@ -108,12 +119,19 @@ final class TradeHistory {
   /** Returns whether the contract's record may have changed. */
   private boolean take(Views views, Event event) {
     switch (event.kind()) {
-      case CONTRACT_OPENED -> tradeOf(event.subject()).openedAt = event.height();
+      case CONTRACT_OPENED -> {
+        Trade trade = tradeOf(event.subject());
+        trade.openedAt = event.signedAt();
+        if (event.orEarlier()) {
+          trade.unclearUntil = Math.max(trade.unclearUntil, event.height());
+        }
+      }
       case CONTRACT_UPDATED, CONTRACT_MOVED -> {
         Trade trade = tradeOf(event.subject());
         if (event.former() instanceof Former.State former) {
-          trade.changed(event.number(), event.height(), former.state(), months);
-        } else {
+          trade.changed(event.number(), event.signedAt(), former.state(), months);
+        }
+        if (event.former() == null || event.orEarlier()) {
           trade.unclearUntil = Math.max(trade.unclearUntil, event.height());
         }
       }
@@ -129,7 +147,7 @@ final class TradeHistory {
         return false;
       }
     }
-    return !tradeOf(event.subject()).isOther || portfolios.containsKey(event.subject());
+    return isBooked(tradeOf(event.subject()));
   }
 
   private void ended(Views views, Event event) {
@@ -157,17 +175,30 @@ final class TradeHistory {
 
   private void take(ContractView view, long endedBy) {
     ContractTerms terms = view.terms();
-    if (!view.isOpened() || view.phase() == ContractView.Phase.FAILED) {
+    ContractView.Unbooked unbooked = view.unbooked();
+    // The events undo only the steps that they have told of.
+    Blob state = unbooked == null ? view.version().state() : unbooked.before();
+    boolean isForward = StripRules.isStripOrForward(terms.rules());
+    boolean isPortfolio = PortfolioRules.isPortfolio(terms.rules());
+    if (!isForward && !isPortfolio) {
+      tradeOf(view.address()).isOther = true;
+      return;
+    }
+    boolean opened =
+        view.isOpened() && view.phase() != ContractView.Phase.FAILED && state.size() > 0;
+    if (!opened) {
       trades.remove(view.address());
       portfolios.remove(view.address());
+    }
+    if (unbooked != null) {
+      tradeOf(view.address()).unbookedSince = unbooked.since();
+      undecided.add(view.address());
+    }
+    if (!opened) {
       return;
     }
     Trade trade = tradeOf(view.address());
-    trade.isOther = !StripRules.isStripOrForward(terms.rules());
-    boolean isPortfolio = PortfolioRules.isPortfolio(terms.rules());
-    if (trade.isOther && !isPortfolio) {
-      return;
-    }
+    trade.isOther = !isForward;
     trade.reference = view.reference();
     trade.peer = terms.account(view.side().other());
     if (isPortfolio) {
@@ -180,13 +211,14 @@ final class TradeHistory {
               view.side(),
               view.version().state(),
               ViewMapping.valueOf(view, null),
-              view.version().settled() ? view.progressedAt() : endedBy);
+              view.isSettled() ? view.progressedAt() : endedBy);
       trade.closed(former, fixings, months);
     } else {
-      trade.holds(terms.params(), view.side(), view.version().state(), months);
+      trade.holds(terms.params(), view.side(), state, months);
+      trade.closeIfMatured(fixings);
     }
     if (view.phase() == ContractView.Phase.DISPUTED) {
-      disputed.add(view.address());
+      undecided.add(view.address());
     }
   }
 

@@ -22,6 +22,7 @@ import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.ContractTerms;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.Side;
+import org.keelrow.protocol.rules.Curves;
 import org.keelrow.rules.ForwardTerms;
 import org.keelrow.rules.LotUnit;
 import org.keelrow.rules.PricingDates;
@@ -75,6 +76,19 @@ class MaturedMonthsTest {
     assertThat(shown.getState().getForward().getMonthsList())
         .map(ForwardPosition.Month::hasOutcome)
         .containsExactly(true, false, false);
+  }
+
+  @Test
+  void aMonthWhoseLastValueIsPostedIsShownAtItsAverageAndNotAtItsMark() {
+    ScriptedHost host = withJanuaryPosted();
+    var seal =
+        new Status.Fixing(
+            PUBLISHER, Curves.SEAL, Curves.SEAL_DATE, 1, 30, 3, Curves.SEAL_UNIT, false);
+    host.directory().apply(new Block(3, false, List.of(), List.of(seal)));
+    ContractView live = strip(Side.FIRST, ContractView.Phase.LIVE, 0, "", 0, false);
+    Contract shown = new ViewMapping(host, new Names(host.directory())).show(live, false);
+    assertThat(shown.getAtCurve().getValue()).isEqualTo(30 * 100_00);
+    assertThat(shown.getAtCurve().getDate()).isEmpty();
   }
 
   private ScriptedHost withJanuaryPosted() {

@@ -387,10 +387,11 @@ class ResultsTest extends ScriptedApiTestBase {
 
   @Test
   void aRowStandsForWhatWrongClocksDatedOnOtherDays() throws Exception {
-    long noon = Instant.parse("2030-01-10T12:00:00Z").toEpochMilli();
-    host.directory().times().add(new Status.Time(1, noon));
-    host.directory().times().add(new Status.Time(2, noon - Duration.ofDays(2).toMillis()));
-    host.directory().times().add(new Status.Time(4, noon + 6000));
+    // A step back of under a minute is not corrected.
+    long early = Instant.parse("2030-01-10T00:00:10Z").toEpochMilli();
+    host.directory().times().add(new Status.Time(1, early));
+    host.directory().times().add(new Status.Time(2, early - Duration.ofSeconds(30).toMillis()));
+    host.directory().times().add(new Status.Time(4, early + 6000));
     host.events =
         LongStream.rangeClosed(1, 4)
             .mapToObj(
