@@ -16,7 +16,8 @@ payment or mark `FAILED` that was made ([wire-1](bugs/wire-1.md) and others), an
 
 A try joins only if its party would take it for a repeat. Another request under the same id goes to the party, which refuses whichever comes second.
 
-Joining makes one thing matter that repeats used to hide: a party must answer every ticket with no second try.
+Joining makes one thing matter that repeats used to hide: a party must answer every ticket with no second try. The simulator's clients repeat every four blocks, so they could not
+show a ticket that is never answered. With those repeats left out for as long as a ticket was open, 300 schedules still passed.
 
 A reply can fall between two of a client's tries. So the engine also lets a repeat skip the queue if it would start nothing.
 
@@ -38,3 +39,16 @@ If the id has any trace, each of these is `PENDING`. Taking an ask's lifetime fr
 A stream is not read while half of its token's share is used, so that a burst waits and is not refused. A first draft ended that hold after five seconds with no reply, which would have turned a pause of the
 keepers into refusals. It now ends when one of the stream's own waits has elapsed, which the client has chosen.
 
+## The cost
+
+This is the API's work for one mark that gives its age, from its check to its result, against a party that answers at once. Each figure is the best of 25 rounds of 100,000, in processor time on a busy machine. The
+builds ran alternately.
+
+| build | three runs, in ns | bytes allocated |
+|---|---|---|
+| 0.9.0 | 804, 1,219, 1,058 | 1,384 to 1,496 |
+| The first draft, beside 783 to 1,166 for 0.9.0 | 2,546, 2,544, 2,417 | 1,440 to 1,464 |
+| Now | 1,126, 1,372, 1,265 | 1,168 to 1,192 |
+
+So a mark costs about 0.2 µs more, which at 20,000 a second is under 1% of a core. The first draft matched each contract's id twice against a pattern, to see whether it was a reference. The engine does not look up a
+mark that is under a second old. It looks up each payment or ask once more, which was not measured, and nor was a whole network.
