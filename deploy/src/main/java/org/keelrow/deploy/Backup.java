@@ -61,7 +61,7 @@ public record Backup(
     NodeSettings settings = config.nodeSettings();
     List<Path> files =
         new ArrayList<>(List.of(home.configFile(), home.resourcesFile(), config.identity()));
-    Stream.of(settings.tokens(), home.logIdFile(), home.partiesFile())
+    Stream.of(settings.tokens(), home.logIdFile(), home.partiesFile(), home.registrationFile())
         .filter(Files::exists)
         .forEach(files::add);
     if (settings.tls() instanceof ProcessConfig.ApiTls tls) {
@@ -94,10 +94,17 @@ public record Backup(
             rules,
             EncryptedText.isEncrypted(PrivateFiles.read(settings.keys())));
     backup.check(home);
-    if (Monitor.ask(config)
-        .filter(node -> node.problems().contains(Problem.KEY_GONE))
-        .isPresent()) {
-      throw new DeployException(home.name() + " " + Problem.KEY_GONE.detail() + ".");
+    for (Problem problem : Monitor.ask(config).map(node -> node.problems()).orElse(List.of())) {
+      if (problem.equals(Problem.KEY_GONE) || problem.cause().equals("key_missing")) {
+        throw new DeployException(home.name() + " " + problem.detail() + ".");
+      }
+    }
+    List<String> keyless = MissingKeys.of(home, backup.keys(home).signers().keySet());
+    if (!keyless.isEmpty()) {
+      throw new DeployException(
+          ("%s lacks the key of %s. Put it back from an earlier backup. If the party has left or"
+                  + " its key is gone for good, take its name out of %s.")
+              .formatted(settings.keys(), String.join(", ", keyless), home.partiesFile()));
     }
     return backup;
   }

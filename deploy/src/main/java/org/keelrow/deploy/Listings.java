@@ -30,6 +30,10 @@ public final class Listings {
 
   /** Every party's profile, or nothing if the ledger does not say in time. */
   static Optional<List<Profile>> ask(Invitation network, @Nullable Address proxy) {
+    return all(network, proxy).map(all -> all.stream().map(Status.Listing::profile).toList());
+  }
+
+  static Optional<List<Status.Listing>> all(Invitation network, @Nullable Address proxy) {
     var first = new CompletableFuture<Optional<List<Status>>>();
     try (var transport = new Transport(Identity.generate(), proxy, 1);
         var ledger =
@@ -39,7 +43,7 @@ public final class Listings {
       return first
           .completeOnTimeout(Optional.empty(), PATIENCE_SECONDS, SECONDS)
           .join()
-          .map(Listings::profilesIn);
+          .map(Listings::listingsIn);
     }
   }
 
@@ -93,10 +97,10 @@ public final class Listings {
         .isPresent();
   }
 
-  private static List<Profile> profilesIn(List<Status> statuses) {
+  private static List<Status.Listing> listingsIn(List<Status> statuses) {
     return statuses.stream()
         .filter(Status.Listing.class::isInstance)
-        .map(listing -> ((Status.Listing) listing).profile())
+        .map(Status.Listing.class::cast)
         .toList();
   }
 }

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.ledger.client.KnownSeats;
 import org.keelrow.net.Address;
 import org.keelrow.net.ConfigException;
 import org.keelrow.net.EncryptedText;
@@ -24,8 +25,10 @@ import org.keelrow.net.ProcessConfig.ApiTls;
 import org.keelrow.net.ProcessConfig.NodeSettings;
 import org.keelrow.net.TomlFiles;
 import org.keelrow.node.NodeData;
+import org.keelrow.node.PartyKeys;
 import org.keelrow.node.RestoredKeepers;
 import org.keelrow.node.api.access.Tokens;
+import org.keelrow.protocol.codec.Blob;
 
 /** Turns a backup into a node's folder, which names nothing of the machine that it came from. */
 public record Restoration(Backup backup) {
@@ -87,15 +90,27 @@ public record Restoration(Backup backup) {
     }
   }
 
-  /** The same, and reads its signing keys and genesis. It asks no keeper. */
+  /** The same, and throws unless it has the key of each of its parties. It asks no keeper. */
   public void check() throws IOException {
     Site scratch = new Site(Files.createTempDirectory("keelrow-restoring"));
     try {
       Home home = new Home(within(scratch.folder(), backup.node()));
       writeConfig(home);
-      var _ = backup.keys(home);
+      PartyKeys keys = backup.keys(home);
       PlainFiles.write(scratch.genesisFile(), backup.genesis().bytes());
-      var _ = scratch.genesis();
+      useFolders(scratch, home);
+      for (Path file :
+          List.of(home.partiesFile(), home.registrationFile(), KnownSeats.copyBeside(home.data()))) {
+        if (backup.own().get(home.folder().relativize(file).toString()) instanceof Blob bytes) {
+          PlainFiles.write(file, bytes.bytes());
+        }
+      }
+      List<String> keyless = MissingKeys.of(home, keys.signers().keySet());
+      if (!keyless.isEmpty()) {
+        throw new DeployException(
+            "It opens, but lacks the key of %s. Keep your earlier backups."
+                .formatted(String.join(", ", keyless)));
+      }
     } finally {
       Folders.delete(scratch.folder());
     }
@@ -155,19 +170,23 @@ public record Restoration(Backup backup) {
         .map(name -> within(home.folder(), name));
   }
 
-  /** The old machine's disks are gone, and replicas may have been replaced since. */
-  private static void adapt(Site site, Home home, @Nullable Address listen) {
+  /** The old machine's disks are gone. */
+  private static void useFolders(Site site, Home home) {
     ProcessConfig old = home.config();
     TomlFiles.change(
         home.configFile(),
-        Map.of("listen", old.listen(), "genesis", old.genesis(), "data", old.data()),
-        Map.of(
-            "listen",
-            requireNonNullElse(listen, old.listen()),
-            "genesis",
-            site.genesisFile(),
-            "data",
-            home.data()));
+        Map.of("genesis", old.genesis(), "data", old.data()),
+        Map.of("genesis", site.genesisFile(), "data", home.data()));
+  }
+
+  /** Replicas may have been replaced since. */
+  private static void adapt(Site site, Home home, @Nullable Address listen) {
+    ProcessConfig old = home.config();
+    useFolders(site, home);
+    TomlFiles.change(
+        home.configFile(),
+        Map.of("listen", old.listen()),
+        Map.of("listen", requireNonNullElse(listen, old.listen())));
     // Only now does it find the replicas that the backup has beside its data.
     TomlFiles.change(
         home.configFile(),

@@ -215,6 +215,30 @@ class BackupTest {
         .contains("party.keys");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aFileThatLacksAPartysKeyPassesNeitherABackupNorARehearsal(boolean isAnother)
+      throws IOException {
+    Path file = folder.resolve("old/alice/party.keys");
+    String spoilt = Files.readString(file).replaceFirst(".{64}", isAnother ? "7".repeat(64) : "");
+    writeBackupWith("party.keys", spoilt.getBytes(UTF_8));
+    Files.writeString(file, spoilt);
+
+    assertThat(run("backup @new --node alice --passphrase-file @words --dir @old").failed(1))
+        .contains("lacks the key of alice");
+    assertThat(folder.resolve("new")).doesNotExist();
+    assertThat(run("restore @bad --check --passphrase-file @words --dir @new").failed(1))
+        .contains("lacks the key of alice");
+    run("restore @backup --check --passphrase-file @words --dir @new").done();
+  }
+
+  @Test
+  void keysThatCannotBeCheckedAreNotBackedUp() throws IOException {
+    Files.writeString(folder.resolve("old/alice/parties.txt"), "alice\nlatecomer\n");
+    assertThat(run("backup @bad --node alice --passphrase-file @words --dir @old").failed(1))
+        .contains("The ledger did not say");
+  }
+
   @Test
   void theLogsIdComesFromTheKeys() throws IOException {
     writeBackupWithZerosFor("log.id");
@@ -251,11 +275,15 @@ class BackupTest {
     assertThat(restored.config().nodeSettings().keys()).hasSameTextualContentAs(moved);
   }
 
-  /** As 0.7.0 would write it. */
   private void writeBackupWithZerosFor(String name) throws IOException {
+    writeBackupWith(name, new byte[200]);
+  }
+
+  /** As 0.7.0 would write it. */
+  private void writeBackupWith(String name, byte[] bytes) throws IOException {
     Backup sound = Backup.of(new Site(folder.resolve("old")).home("alice"), null);
     var own = new TreeMap<>(sound.own());
-    own.put(name, new Blob(new byte[200]));
+    own.put(name, new Blob(bytes));
     new Backup(sound.node(), sound.genesis(), own, sound.rules(), false)
         .write(folder.resolve("bad"), "correct horse battery");
   }
