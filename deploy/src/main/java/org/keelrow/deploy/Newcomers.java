@@ -30,10 +30,14 @@ public record Newcomers(Site site, Invitation invitation) {
 
   /** A keeper that serves nobody yet. */
   public Endpoint addKeeper(Server server, OfferSettings offer) {
-    Endpoint keeper = admit(server);
-    offer.writeIn(site.home(server.name()).folder());
-    Layout.writeConfig(site, Role.KEEPER, server, invitation.ledger(), List.of(), List.of(), null);
-    return keeper;
+    try (Draft draft = draftFor(server)) {
+      Endpoint keeper = Layout.writeIdentity(draft.site(), server);
+      offer.writeIn(draft.home().folder());
+      Layout.writeConfig(
+          draft.site(), Role.KEEPER, server, invitation.ledger(), List.of(), List.of(), null);
+      draft.finish();
+      return keeper;
+    }
   }
 
   /** An empty replica, in the seat of an old one, or else one that waits to be admitted. */
@@ -42,19 +46,22 @@ public record Newcomers(Site site, Invitation invitation) {
     if (old != null && seats.of(old.fingerprint()).isEmpty()) {
       throw new DeployException("The ledger has no replica " + old + ".");
     }
-    Endpoint replica = admit(server);
-    List<Endpoint> ledger =
-        old == null ? seats.replicas() : Rewiring.swapped(seats.replicas(), old, replica);
-    Seats.Seat seat =
-        old == null
-            ? Seats.Seat.forNewcomer(replica, 0)
-            : seats.of(old.fingerprint()).orElseThrow();
-    Home home = site.home(server.name());
-    TomlFiles.write(home.resourcesFile(), server.resources());
-    Layout.configOf(site, Role.LEDGER, server, ledger, List.of(), List.of(), null)
-        .withLedger(ledger, old != null && seats.version() == 0 ? null : seat.number())
-        .write(home.configFile());
-    return replica;
+    try (Draft draft = draftFor(server)) {
+      Endpoint replica = Layout.writeIdentity(draft.site(), server);
+      List<Endpoint> ledger =
+          old == null ? seats.replicas() : Rewiring.swapped(seats.replicas(), old, replica);
+      Seats.Seat seat =
+          old == null
+              ? Seats.Seat.forNewcomer(replica, 0)
+              : seats.of(old.fingerprint()).orElseThrow();
+      Home home = draft.home();
+      TomlFiles.write(home.resourcesFile(), server.resources());
+      Layout.configOf(draft.site(), Role.LEDGER, server, ledger, List.of(), List.of(), null)
+          .withLedger(ledger, old != null && seats.version() == 0 ? null : seat.number())
+          .write(home.configFile());
+      draft.finish();
+      return replica;
+    }
   }
 
   /** A node with one new party of the same name, which serves once a sponsor has registered it. */
@@ -73,7 +80,6 @@ public record Newcomers(Site site, Invitation invitation) {
       throw new DeployException(
           "The network already has a party called " + server.name() + ". Choose another name.");
     }
-    Profile profile = Layout.profile(server.name(), admit(server), offer);
     byte[] seed = Keys.random();
     Server sized =
         offer != null || !server.resources().equals(Resources.of(1, server.resources().heapMb()))
@@ -85,12 +91,21 @@ public record Newcomers(Site site, Invitation invitation) {
                 new Resources(1, server.resources().heapMb(), MEMBER_FLAGS),
                 server.monitor());
     Node node = new Node(sized, api, List.of(), Map.of());
-    Layout.writeNode(
-        site, node, invitation.ledger(), keepers, new LinkedHashMap<>(Map.of(server.name(), seed)));
-    Registration registration =
-        Registration.sign(site.genesis().network().id(), Ed25519.SCHEME.signer(seed), profile);
-    TextFiles.write(noted, registration.toString());
-    return registration;
+    try (Draft draft = draftFor(server)) {
+      Profile profile =
+          Layout.profile(server.name(), Layout.writeIdentity(draft.site(), server), offer);
+      Layout.writeNode(
+          draft.site(),
+          node,
+          invitation.ledger(),
+          keepers,
+          new LinkedHashMap<>(Map.of(server.name(), seed)));
+      Registration registration =
+          Registration.sign(site.genesis().network().id(), Ed25519.SCHEME.signer(seed), profile);
+      TextFiles.write(draft.home().registrationFile(), registration.toString());
+      draft.finish();
+      return registration;
+    }
   }
 
   /** If the ledger does not say in time, it is left to the sponsor to find out. */
@@ -99,12 +114,9 @@ public record Newcomers(Site site, Invitation invitation) {
         .anyMatch(party -> party.name().equals(name));
   }
 
-  private Endpoint admit(Server server) {
-    if (Files.exists(site.home(server.name()).folder())) {
-      throw new DeployException(
-          site.folder() + " already has a process called " + server.name() + ".");
-    }
+  private Draft draftFor(Server server) {
+    Draft draft = Draft.in(site, server.name());
     invitation.copyGenesisTo(site);
-    return Layout.writeIdentity(site, server);
+    return draft;
   }
 }

@@ -1,7 +1,6 @@
 package org.keelrow.deploy;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -42,19 +41,15 @@ public record Restoration(Backup backup) {
   public Home into(Site site, @Nullable Address listen, @Nullable String keysPassphrase)
       throws IOException, InterruptedException {
     Home home = new Home(within(site.folder(), backup.node()));
-    if (Files.exists(home.folder())) {
-      throw new DeployException(
-          site.folder() + " already has " + backup.node() + ", so nothing was changed.");
-    }
-    Site draft = new Site(site.folder().resolve(".restoring"));
-    try {
-      Folders.delete(draft.folder());
-      PlainFiles.write(draft.genesisFile(), backup.genesis().bytes());
-      new Invitation(draft.genesisFile(), List.of()).copyGenesisTo(site);
-      Home made = draft.home(backup.node());
+    try (Draft draft = Draft.in(site, backup.node())) {
+      PlainFiles.write(draft.site().genesisFile(), backup.genesis().bytes());
+      new Invitation(draft.site().genesisFile(), List.of()).copyGenesisTo(site);
+      Home made = draft.home();
       writeConfig(made);
       writeOtherFiles(made, keysPassphrase);
-      adapt(draft, made, listen);
+      int oldPort = made.config().listen().port();
+      adapt(draft.site(), made, listen);
+      avoid(TakenPorts.on(site), made, made.config().listen().port() - oldPort);
       if (writeLogId(made)) {
         new RestoredKeepers(made.configFile()).follow(made.config(), backup.logKeys(made));
       }
@@ -72,11 +67,7 @@ public record Restoration(Backup backup) {
       if (made.config().standby() != null) {
         data.notePaired();
       }
-      Files.move(made.folder(), home.folder(), ATOMIC_MOVE);
-      PlainFiles.syncFolder(site.folder());
-      return home;
-    } finally {
-      Folders.delete(draft.folder());
+      return draft.finish();
     }
   }
 
@@ -100,7 +91,8 @@ public record Restoration(Backup backup) {
       PlainFiles.write(scratch.genesisFile(), backup.genesis().bytes());
       useFolders(scratch, home);
       for (Path file :
-          List.of(home.partiesFile(), home.registrationFile(), KnownSeats.copyBeside(home.data()))) {
+          List.of(
+              home.partiesFile(), home.registrationFile(), KnownSeats.copyBeside(home.data()))) {
         if (backup.own().get(home.folder().relativize(file).toString()) instanceof Blob bytes) {
           PlainFiles.write(file, bytes.bytes());
         }
@@ -199,11 +191,35 @@ public record Restoration(Backup backup) {
 
   /** Or the node would publish the old machine's address, and try to listen on it. */
   private static void changeHost(Home home, String from, String to) {
-    UnaryOperator<Address> moved =
+    move(
+        home,
         at ->
             at.host().equals(from) && !at.equals(Address.loopback(at.port()))
                 ? new Address(to, at.port())
-                : at;
+                : at,
+        null);
+  }
+
+  /** An API or monitor whose port another process has moves as far as the node's own port has. */
+  private static void avoid(TakenPorts taken, Home home, int distance) {
+    move(
+        home,
+        at ->
+            taken.holderOf(at).isEmpty()
+                ? at
+                : new Address(at.host(), Math.clamp(at.port() + distance, 1, Character.MAX_VALUE)),
+        home.config().nodeSettings().address());
+    for (Address own : TakenPorts.addressesOf(home.config()).toList()) {
+      if (taken.holderOf(own).orElse(null) instanceof String holder) {
+        throw new DeployException(
+            "%s would need %s, which %s has here, so nothing was changed. Give another port with --listen."
+                .formatted(home.name(), own, holder));
+      }
+    }
+  }
+
+  /** Changes where its API and monitor listen, and the address that it publishes. */
+  private static void move(Home home, UnaryOperator<Address> moved, @Nullable Address published) {
     NodeSettings old = home.config().nodeSettings();
     var next =
         new NodeSettings(
@@ -214,7 +230,7 @@ public record Restoration(Backup backup) {
             old.tls(),
             old.archive(),
             old.lostSegments(),
-            null);
+            published);
     TomlFiles.change(home.configFile(), Map.of("node", old), Map.of("node", next));
     if (home.config().monitor() instanceof Address monitor) {
       TomlFiles.change(

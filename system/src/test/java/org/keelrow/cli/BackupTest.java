@@ -23,8 +23,10 @@ import org.keelrow.deploy.Layout;
 import org.keelrow.deploy.Ports;
 import org.keelrow.deploy.Resources;
 import org.keelrow.deploy.Site;
+import org.keelrow.net.Address;
 import org.keelrow.net.EncryptedText;
 import org.keelrow.net.PrivateFiles;
+import org.keelrow.net.ProcessConfig;
 import org.keelrow.protocol.codec.Blob;
 
 /** Backups of a node that never runs. {@link JoinTest} restores one that has traded. */
@@ -66,7 +68,7 @@ class BackupTest {
         .contains("not a backup");
     assertThat(folder.resolve("new")).doesNotExist();
     assertThat(run("restore @backup --passphrase-file @words --dir @old").failed(1))
-        .contains("already has alice");
+        .contains("already has a process called alice");
   }
 
   @Test
@@ -89,6 +91,27 @@ class BackupTest {
         .content()
         .contains("192.0.2.2:7500", "192.0.2.2:7401", "192.0.2.2:7402")
         .doesNotContain("192.0.2.1", "old.invalid");
+  }
+
+  @Test
+  void aNodeThatIsRestoredBesideAnotherTakesNoneOfItsPorts() throws IOException {
+    Site site = new Site(folder.resolve("old"));
+    ProcessConfig lost = site.home("alice").config();
+    Folders.delete(site.home("alice").folder());
+    Home bob = site.home("bob");
+    Address api = lost.nodeSettings().api();
+    Files.writeString(
+        bob.configFile(),
+        Files.readString(bob.configFile())
+            .replace(bob.config().nodeSettings().api().toString(), api.toString()));
+    String restore = "restore @backup --no-start --passphrase-file @words --dir @old";
+
+    assertThat(run(restore).failed(1)).contains(api + ", which bob has");
+    assertThat(site.home("alice").folder()).doesNotExist();
+
+    run(restore + " --listen " + Address.loopback(lost.listen().port() + 1000)).done();
+    assertThat(site.home("alice").config().nodeSettings().api().port())
+        .isEqualTo(api.port() + 1000);
   }
 
   @Test
