@@ -48,9 +48,12 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [sly-1](sly-1.md): One claim blinded all of a sleeper's keepers.
 - [sly-2](sly-2.md): One lying keeper crashed a node that had lost its disk.
 - [spare-behind](spare-behind.md): A spare keeper could not keep up with a busy node.
+- [steward-1](steward-1.md): `backup` and its rehearsal passed a file that lacked a party's key.
 - [steward-4](steward-4.md): An old backup restored an old state, once keepers that a `recover` gave up had come back.
+- [steward-6](steward-6.md): After a full disk, `join` said to run it again, and then refused for good.
 - [steward-7](steward-7.md): After a restore and a `recover`, the replaced copy came back with its old keepers, and both copies paid.
 - [warden-1](warden-1.md): 0.8.0 served on a folder of 0.9.0, and the node's contracts were then destroyed.
+- [warden-2](warden-2.md): A node that was restored beside another kept its old API port, and one of the two stayed down.
 - [wire-1](wire-1.md): A repeat that the API found invalid was told `FAILED`, though its payment was made.
 - [wire-4](wire-4.md): Pending payments were `FAILED` when their token was revoked.
 - [wire-5](wire-5.md): A restored node called a good token revoked.
