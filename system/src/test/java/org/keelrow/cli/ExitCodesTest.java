@@ -145,6 +145,19 @@ class ExitCodesTest {
   }
 
   @Test
+  void anImportThatSkipsABadRowIsOnlyPartlyDone() throws IOException {
+    String bad =
+        "trade_id,counterparty,side,index,month,lots,unit,price,own_collateral,their_collateral\n"
+            + "SKIP-1,nobody,sell,C5,2099-03,30,day,15000,900,900\n";
+    Path file = Files.writeString(folder.resolve("skipped.csv"), bad);
+    String command =
+        "blotter import --skip-bad-rows --publisher publisher --confirm SKIP-2 --wait 0s " + file;
+    as("charterer", command).failed(1);
+    Files.writeString(file, bad + "SKIP-2,miller,sell,C5,2099-03,30,day,15000,900,900\n");
+    assertThat(as("charterer", command).failed(5)).contains("Skipped: 1 bad row");
+  }
+
+  @Test
   void aLongFileOfFixingsWithALateSlipPostsNothing() throws IOException {
     StringBuilder rows = new StringBuilder("index,date,value,unit\n");
     for (int day = 0; day <= 5001; day++) {

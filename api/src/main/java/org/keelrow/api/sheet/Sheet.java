@@ -61,9 +61,7 @@ public final class Sheet {
     /** Every kind of row has a figure or a date among the cells that it needs. */
     boolean mayBeARow(Header header, List<String> required) {
       List<String> needed = needed(header, required);
-      return !isOneCell()
-          && 2 * needed.size() >= required.size()
-          && needed.stream().anyMatch(Sheet::isFigureOrDate);
+      return !isOneCell() && 2 * needed.size() >= required.size() && hasAFigureOrDate(needed);
     }
 
     Line without(int place) {
@@ -78,7 +76,7 @@ public final class Sheet {
     boolean mayBeAHeader(Header header, List<String> required) {
       List<String> needed = needed(header, required);
       return required.stream().filter(this::names).count() > 1
-          || (needed.stream().noneMatch(Sheet::isFigureOrDate)
+          || (!hasAFigureOrDate(needed)
               && 2 * needed.stream().distinct().count() > required.size());
     }
 
@@ -229,6 +227,13 @@ public final class Sheet {
     return aside.find() && !aside.group("per").isEmpty()
         ? Optional.of(Units.read(aside.group("per")))
         : Optional.empty();
+  }
+
+  /** Nearly every row has a plain figure, which spares its other cells the search for dates. */
+  private static boolean hasAFigureOrDate(List<String> cells) {
+    return cells.stream()
+            .anyMatch(cell -> DIGIT.matchesAnyOf(cell) && FIGURE.matcher(cell).matches())
+        || cells.stream().anyMatch(Sheet::isFigureOrDate);
   }
 
   /** Whether it is a number, or is or has a date or a period. */

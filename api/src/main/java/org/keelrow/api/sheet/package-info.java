@@ -20,14 +20,19 @@
  * or if two of them would otherwise be over a year ahead.
  *
  * <p>A time with a zone makes a date an instant, and {@code 2030-05-31T23:00Z} is 1 June in London.
- * Such a row is bad until {@code --time-zone} says where its days are counted. A midnight always
- * stands for the date that is written. Without that option, so does a time from 08:00 to 13:59 on
- * any day but Sunday. A publisher east of Japan must therefore always give its zone if it writes
- * its midnights in UTC.
+ * Such a row is bad until {@code --time-zone} says where its days are counted. Without that option
+ * a midnight stands for the date that is written. With it, a midnight that would change its day is
+ * bad, unless its column has other instants.
+ *
+ * <p>A month that is written as {@code 01/03/2030} is read in the stated order, or else in the one
+ * that makes it a first day, provided that no cell of its column disagrees. If its other reading is
+ * within 31 days of today, two cells must show the order.
  *
  * <h2>Other columns</h2>
  *
- * <p>A row is bad unless each of these columns is empty or holds what follows it.
+ * <p>A reader states what it takes each row for with {@link Row#mustMean}. Each other cell must
+ * then agree with that, or be listed as ignored in the file's {@link Reading}, or it stops its row.
+ * These columns are understood if they hold what follows them.
  *
  * <ul>
  *   <li>{@code status}, {@code state}, {@code action}, {@code event}, {@code transaction type}: a
@@ -38,20 +43,19 @@
  *   <li>{@code currency}: {@code USD}.
  *   <li>{@code type}: {@code forward}, {@code FFA}, {@code swap} or {@code future}, or for a price
  *       a word such as {@code spot} or {@code settlement}.
- *   <li>{@code product}, {@code instrument}: no word such as {@code option}, {@code call} or {@code
- *       put}.
- *   <li>{@code strike}, {@code premium}, {@code put/call}: nothing, or 0.
+ *   <li>{@code product}, {@code instrument}: a word such as {@code FFA}.
+ *   <li>{@code strike}, {@code premium}: nothing, or 0. {@code put/call}: nothing.
  *   <li>{@code side}, {@code lots}, {@code quantity}, {@code unit}, {@code month}, {@code period}:
  *       what the row or its contract has. A size is in the unit that its cell, its heading or a
  *       column such as {@code Qty Unit} states, and otherwise in lots or tonnes. A strip's may be
  *       for one month or for all. A fixing's period must hold its date.
- *   <li>{@code index} or {@code counterparty}, in a file of prices: that of the contract.
+ *   <li>{@code index}, {@code route}, {@code counterparty}, {@code cpty}: that of the row.
  * </ul>
  *
  * <p>Under any other heading, a month, a quarter or a year must be the row's own, also among other
- * words. In a curve's file, a date in another column must be the curve's date, the period's first
- * day, or from the 20th of its last month on. A row there for a quarter's first month is bad if it
- * has a word in an unknown column that no row for another month has.
+ * words. A date is understood if it is the period's first day, or from the 20th of its last month
+ * on, or the date of its curve or fixing. Any other contradicts a curve's row, and one from the
+ * 20th of the month after the period on contradicts any row.
  *
  * <p>A row under a second header that differs from the first is bad too. A word such as {@code
  * cancelled} still cancels its trade, unless that header has {@code trade_id} in another place. A

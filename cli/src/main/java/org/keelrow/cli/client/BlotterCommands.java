@@ -118,8 +118,8 @@ public final class BlotterCommands {
             ? send.apply(session.calls())
             : session.change(send, read -> read.getSaved() && read.getBad() == 0, CHECK);
     boolean skipped = receipt.getSaved() && receipt.getBad() > 0;
-    if (skipped) {
-      session.screen().effects().partlyDone("Any other rows are in the blotter.");
+    if (skipped && goodRows(receipt) > 0) {
+      session.screen().effects().partlyDone("The other rows are in the blotter.");
     }
     session.print(receipt, screen -> show(receipt, screen));
     String bad = Words.count(receipt.getBad(), "bad row");
@@ -135,6 +135,14 @@ public final class BlotterCommands {
     if (skipped) {
       throw Failure.refused("Skipped: %s.%s".formatted(bad, proposal));
     }
+  }
+
+  private static int goodRows(BlotterReceipt receipt) {
+    return receipt.getAdded()
+        + receipt.getAmended()
+        + receipt.getUnchanged()
+        + receipt.getCancelled()
+        + receipt.getStillCancelled();
   }
 
   @Command(description = "List the trades that have not opened as entered, and why")

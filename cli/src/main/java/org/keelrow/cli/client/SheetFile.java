@@ -72,7 +72,7 @@ record SheetFile(Path file, Layout layout, Notation notation, Reading reading) {
             .collect(joining(" "));
     return "\nIf the cells that are not understood change nothing, add this, and from then on --layout layout.toml:\n  "
         + options
-        + " --save-layout layout.toml\nA * in place of a word accepts any unknown text in that column.";
+        + " --save-layout layout.toml\nA * in place of a word accepts all that is unknown in a column of free text.";
   }
 
   static <T> T parse(Path file, Function<byte[], T> parser) {
