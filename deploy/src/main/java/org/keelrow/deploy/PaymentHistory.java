@@ -1,5 +1,6 @@
 package org.keelrow.deploy;
 
+import java.text.Normalizer;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +13,8 @@ import org.keelrow.protocol.rules.Labels;
 
 /** What is known of a treasury's payments. The ledger counts them, so it knows what it lacks. */
 final class PaymentHistory {
-  private static final Pattern UNSEEN_CHARACTERS = Pattern.compile("[\\p{Z}\\p{Cc}\\p{Cf}]");
+  private static final Pattern SPACES_AND_MARKS = Pattern.compile("[\\p{Z}\\p{Cc}\\p{Cf}\\p{M}]");
+  private static final Pattern DASHES = Pattern.compile("[\\p{Pd}\\u2212]");
 
   private final long count;
   private final Map<Long, Item.Transfer> bySequence = new TreeMap<>();
@@ -57,7 +59,7 @@ final class PaymentHistory {
     for (Item.Transfer one : known()) {
       if (areAlike(one.reference(), reference)) {
         throw new DeployException(
-            "An earlier payment has the reference '%s'. Give each its own, which differs by more than case and spaces."
+            "An earlier payment has the reference '%s'. Give each its own, which differs by more than case, spaces and accents."
                 .formatted(one.reference()));
       }
     }
@@ -71,12 +73,14 @@ final class PaymentHistory {
     }
   }
 
-  /** Custodians retype a reference, so it is compared as a bank's is. */
+  /** Custodians retype a reference, and this only ever refuses one, so it is coarse. */
   static boolean areAlike(String one, String other) {
     return Labels.match(plain(one), plain(other));
   }
 
   private static String plain(String reference) {
-    return IssuerOrder.plain(UNSEEN_CHARACTERS.matcher(reference).replaceAll(""));
+    String apart = Normalizer.normalize(reference, Normalizer.Form.NFKD);
+    String letters = SPACES_AND_MARKS.matcher(apart).replaceAll("");
+    return IssuerOrder.plain(DASHES.matcher(letters).replaceAll("-"));
   }
 }

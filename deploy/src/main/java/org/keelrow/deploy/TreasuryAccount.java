@@ -146,17 +146,22 @@ public final class TreasuryAccount implements AutoCloseable {
     sending.run();
     send(tx, transfer);
     PaymentHistory after = historyIn(ownBooks(from));
-    signed.remember(from, after);
     Refusal.NOT_READY.unless(
         after.knows(transfer.sequence()), "the ledger has not said which payment it took");
     return after.has(transfer) ? Outcome.PAID : Outcome.OVERTAKEN;
   }
 
+  /** It saves whatever the ledger shows for the first time, since the archive may drop that. */
   private PaymentHistory historyIn(Books books) {
     if (signed.all().stream().anyMatch(tx -> tx.sender() != books.balance().account())) {
       throw new DeployException(signed.file() + " is another treasury's. Move it away.");
     }
-    return new PaymentHistory(books.balance().transfers(), signed.remembered(), books.made());
+    List<Item.Transfer> remembered = signed.remembered();
+    var history = new PaymentHistory(books.balance().transfers(), remembered, books.made());
+    if (history.known().size() > remembered.size()) {
+      signed.remember(books.balance().account(), history);
+    }
+    return history;
   }
 
   /** Refuses a payment that is not made, and must not be signed now. */

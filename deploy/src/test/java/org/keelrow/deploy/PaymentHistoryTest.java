@@ -65,12 +65,26 @@ class PaymentHistoryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"MALMO\u0308-17", "Malm\u00f6-17 ", "\ufeffMalm\u00f6\u00a0-17\r"})
+  @ValueSource(
+      strings = {
+        "MALMO\u0308-17",
+        "Malm\u00f6-17 ",
+        "\ufeffMalm\u00f6\u00a0-17\r",
+        "Malm\u00f6\u201117",
+        "Malm\u00f6-17\ufe0f",
+        "Malmo-\uff117"
+      })
   void aReferenceThatWasRetypedIsRefusedAndTheEarlierNamed(String retyped) {
     var history = new PaymentHistory(1, List.of(), List.of(FIRST));
 
     assertThatThrownBy(() -> history.requireUnused(retyped, true))
         .hasMessageContaining(FIRST.reference());
+  }
+
+  @Test
+  void aDottedCapitalIsTheSameLetter() {
+    assertThat(PaymentHistory.areAlike("\u0130zmir-17", "izmir-17")).isTrue();
+    assertThat(PaymentHistory.areAlike("izmir-1-7", "izmir-17")).isFalse();
   }
 
   private static Item.Transfer payment(long sequence, String reference) {

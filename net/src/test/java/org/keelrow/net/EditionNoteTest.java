@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -23,6 +24,12 @@ class EditionNoteTest {
         .isInstanceOf(ConfigException.class)
         .hasMessageContaining(data.resolve("edition").toString())
         .hasMessageContaining("upgrade it");
+  }
+
+  /** A later release must write this, or this one would open its folders. */
+  @Test
+  void itsFormIsFrozen() throws IOException {
+    assertThat(readAfterWriting("00000007\n".getBytes(StandardCharsets.US_ASCII))).isEqualTo(7);
   }
 
   @Test

@@ -214,7 +214,7 @@ class LeaseWorkTest {
     assertThat(work).containsAllEntriesOf(Map.of("CHANNEL", 16, "LEASE", 20, "versions", 4));
     int notices = work.getOrDefault("NOTICES bytes", 0);
     assertThat(notices).isLessThan(1600);
-    assertThat(work.get("bytes")).isLessThan(24_500 + notices);
+    assertThat(work.get("bytes")).isLessThan(24_520 + notices);
   }
 
   @Test

@@ -78,6 +78,13 @@ class StandbyTest extends OnAMachineTestBase {
     Files.delete(home(DESKS_STANDBY).operatorTokenFile());
     await("a new token", () -> Files.exists(home(DESKS_STANDBY).operatorTokenFile()));
     awaitOutput("token list --as charterer", 0, "charterer");
+
+    awaitStandby(DESK);
+    Files.delete(home(DESK).operatorTokenFile());
+    awaitStatus(0, "[token_unsaved]");
+    keelrow("switchover " + DESKS_STANDBY).done();
+    await("its new token", () -> Files.exists(home(DESK).operatorTokenFile()));
+    awaitOutput("token list --as charterer", 0, "charterer");
   }
 
   @Test

@@ -58,6 +58,7 @@ class TreasuryTest extends OnAMachineTestBase {
     assertThat(meet(pay + "first" + two).done()).startsWith("Paid $1,000.00");
     assertThat(meet(pay + "first" + two).done()).contains("already paid");
     assertThat(meet(pay.replace("@vault", "@copy") + "first" + two).done()).contains("already");
+    assertThat(office.resolve("copy.payments")).as("what it was shown").content().hasLineCount(1);
     assertThat(meet(pay.replace("alice", "bob") + "first" + two).failed(1)).contains("reference");
     assertThat(meet(pay + "First" + two).failed(1)).contains("'first'");
     dieBeforeSending("second");

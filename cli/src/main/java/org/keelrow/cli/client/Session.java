@@ -268,7 +268,13 @@ public final class Session {
     } else if (!url.isEmpty()) {
       throw Failure.usage("With --node, give a token by --token-file or KEELROW_TOKEN.");
     }
-    return (home != null ? home : homes().getFirst()).operatorToken();
+    // A copy that has no file takes no operator's token, and must not keep the other from its work.
+    List<Home> copies = Stream.concat(Stream.ofNullable(home), homes().stream()).toList();
+    return copies.stream()
+        .filter(copy -> Files.exists(copy.operatorTokenFile()))
+        .findFirst()
+        .orElse(copies.getFirst())
+        .operatorToken();
   }
 
   private @Nullable SSLSocketFactory sockets(@Nullable Home home) {
