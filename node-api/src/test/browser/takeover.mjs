@@ -7,7 +7,7 @@ import { readFile } from 'node:fs/promises';
 import { createServer } from 'node:net';
 import { promisify } from 'node:util';
 import {
-  act, api, card, check, execute, fill, follow, look, nodeOf, openContract, press, see, signIn, standbys, step, submit, trade, until, visit,
+  act, api, card, check, execute, fill, follow, look, nodeOf, openContract, press, run, see, signIn, standbys, step, submit, trade, until, visit,
 } from './driver.mjs';
 
 const NODE = 'west-desks';
@@ -128,6 +128,7 @@ await check(async () => {
     }
   });
 
+  let approvers;
   await step('a payment above the policy\'s amount waits until a second person has seen and approved it', async () => {
     const node = nodeOf.miller;
     const admin = (label) => api(node, 'CreateToken', { party: 'miller', role: 'ADMIN', label });
@@ -143,10 +144,54 @@ await check(async () => {
     await see(ann.locator('dialog'), 'the token that asked cannot approve');
     await follow(ben, 'Proposals');
     await press(ben, 'Approve');
-    for (const shown of ['(Ann)', '$37.25', 'to: "shipowner"']) await see(ben.locator('dialog'), shown);
+    for (const shown of ['(Ann)', '$37.25', 'Pay $37.25 to shipowner']) await see(ben.locator('dialog'), shown);
     await look(ben, 'proposal', false);
     await submit(ben, 'Approve');
     await see(ben, 'Nothing waits.');
     await see(ann.locator('.notice.good'), '$37.25');
+    approvers = { ann: tokens[0].secret, ben };
+  });
+
+  await step('a payment that waits is shown after a new sign-in, its twin needs a tick, and its approver is told that it failed', async () => {
+    const { ben } = approvers;
+    const asAnn = async () => {
+      const page = await visit(new URL(`#token=${approvers.ann}`, nodeOf.miller));
+      await follow(page, 'Money');
+      return page;
+    };
+    const payment = { to: 'shipowner', amount: '900,000,000' };
+    const sentence = 'Pay $900,000,000.00 to shipowner';
+    const first = await asAnn();
+    await act(first, 'Transfer', payment);
+    await first.close();
+    const ann = await asAnn();
+    await see(ann.locator('main'), `Waiting for a second approval: ${sentence}`);
+    await press(ann, 'Transfer');
+    await fill(ann, payment);
+    await press(ann.locator('dialog'), 'Transfer');
+    await see(ann.locator('dialog'), 'the same already waits for a second approval');
+    await fill(ann, { meant: true });
+    await submit(ann, 'Transfer');
+
+    await see(ben, 'Approving both does it twice');
+    await ben.setViewportSize({ width: 380, height: 800 });
+    const { x, width } = await ben.getByRole('button', { name: 'Approve' }).first().boundingBox();
+    assert.ok(x + width <= 380, 'the button is on the screen of a phone');
+    await press(ben, 'Approve');
+    await press(ben.locator('dialog'), 'Approve');
+    await see(ben.locator('dialog'), 'It is approved, but it failed');
+    await press(ben.locator('dialog'), 'Back');
+  });
+
+  await step("a proposal to approve the other end's ask is in that ask's words, and ends with it", async () => {
+    const { ben } = approvers;
+    const reference = `TWICE-${run}`;
+    const terms = { balance: { stakes: { first: 500_000, second: 500_000 }, maturity: 10_000_000 } };
+    await api(nodeOf.shipowner, 'Execute', { party: 'shipowner', request_id: reference, open: { peer: 'miller', reference, terms } });
+    const ann = await visit(new URL(`#token=${approvers.ann}`, nodeOf.miller));
+    await act(ann.getByRole('row', { name: reference }), 'Approve');
+    const row = ben.getByRole('row', { name: reference });
+    await see(row, 'approve their ask: Open: running balance');
+    await see(row, /in \d+ min/);
   });
 });

@@ -58,7 +58,7 @@ async function follow(order, wasSent, onPending = () => {}) {
         const { outcome, code, detail } = result.outcome === 'DONE' && command.decide?.approve ? await stepOf(party, command.decide) : result;
         remarks = detail;
         if (!orders.includes(order)) return;
-        if (result.started?.outcome === 'FAILED') throw new Error(detail);
+        if (command.countersign && outcome === 'DONE' && code !== 'NO_ERROR') throw new Error(detail);
         if (outcome === 'DONE') break;
         if (code === 'REJECTED' && detail === WITHDRAWN) return notice('plain', `${nameOf(order)}: ${WITHDRAWN}.`);
         if (outcome === 'FAILED') throw new Error(`${part > 0 ? 'Only its first step was done. ' : ''}${code}: ${detail}`);

@@ -14,6 +14,7 @@ export async function proposalsOf(party) {
   const { proposals } = await call('ListProposals', { party }, LIMIT_MS);
   return Promise.all(proposals.map(async (proposal) => {
     const contract = proposal.contract && await shared('GetContract', { party, id: proposal.contract }).catch(() => null);
-    return { ...proposal, contract, sentence: proposal.request && await describeRequest(proposal.request, contract) };
+    const request = proposal.request_json && JSON.parse(proposal.request_json);
+    return { ...proposal, contract, request, sentence: request && await describeRequest(request, contract) };
   }));
 }

@@ -181,7 +181,7 @@ final class Clients {
   /** A joint version is saved at the other end before it is confirmed, as any other is. */
   private void checkBothEndsHold(Request request) {
     if (request.outcome
-            instanceof Reply.Done(Hash contract, long number, ContractVersion version, _)
+            instanceof Reply.Done(Hash contract, long number, ContractVersion version, _, _)
         && version != null
         && version.joint()
         && world.archive.contracts.get(contract) instanceof ContractTerms terms

@@ -10,11 +10,11 @@ import io.grpc.MethodDescriptor.Marshaller;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.Map;
 import org.keelrow.node.api.common.ApiError;
+import org.keelrow.node.api.common.ApiJson;
 
 /**
  * Protobuf's own JSON, once {@link JsonShape} has passed it. Armeria's marshallers skip unknown
@@ -26,12 +26,6 @@ final class StrictJson implements GrpcJsonMarshaller {
   /** By the message's identity. Armeria would print it on the thread that serves all clients. */
   private static final Map<Message, byte[]> PRINTED = new MapMaker().weakKeys().makeMap();
 
-  private static final JsonFormat.Printer PRINTER =
-      JsonFormat.printer()
-          .preservingProtoFieldNames()
-          .alwaysPrintFieldsWithNoPresence()
-          .omittingInsignificantWhitespace();
-
   @Override
   public <T> void serializeMessage(Marshaller<T> marshaller, T message, OutputStream out)
       throws IOException {
@@ -41,17 +35,13 @@ final class StrictJson implements GrpcJsonMarshaller {
 
   /** Prints an answer that is about to be sent, on this thread, and returns its length. */
   static int prepare(Message answer) {
-    try {
-      byte[] json = print(answer);
-      PRINTED.put(answer, json);
-      return json.length;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    byte[] json = print(answer);
+    PRINTED.put(answer, json);
+    return json.length;
   }
 
-  private static byte[] print(Message message) throws IOException {
-    return (PRINTER.print(message) + "\n").getBytes(UTF_8);
+  private static byte[] print(Message message) {
+    return (ApiJson.of(message) + "\n").getBytes(UTF_8);
   }
 
   @Override

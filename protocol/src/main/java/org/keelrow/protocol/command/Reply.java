@@ -20,12 +20,26 @@ public sealed interface Reply permits Reply.Done, Reply.Failed, Reply.Pending, S
    * @param number the contract version, the channel, the account or the height, by command
    * @param version the contract version that it is in, unless a later one has replaced that
    * @param applied only for an agreed operation that needed no new lease, such as an unwind
+   * @param started only for the approval of a proposal: how the request that it started stands
    */
   record Done(
-      Hash subject, long number, @Nullable ContractVersion version, @Nullable Applied applied)
+      Hash subject,
+      long number,
+      @Nullable ContractVersion version,
+      @Nullable Applied applied,
+      @Nullable Reply started)
       implements Reply {
+    public Done(
+        Hash subject, long number, @Nullable ContractVersion version, @Nullable Applied applied) {
+      this(subject, number, version, applied, null);
+    }
+
     public Done(Hash subject, long number, @Nullable ContractVersion version) {
       this(subject, number, version, null);
+    }
+
+    public Done having(Reply started) {
+      return new Done(subject, number, version, applied, started);
     }
 
     public static Done with(long number) {

@@ -189,7 +189,7 @@ public final class Tokens {
     return awaitsOperator
         ? Problem.warning(
             "token_unsaved",
-            "has no %s until it serves and has saved the old token's revocation: if its other copy serves, delete the file there too"
+            "has no %s until it serves and has saved the old token's revocation: if its other copy serves, delete the file there too, unless you have done so"
                 .formatted(OPERATOR_FILE))
         : null;
   }

@@ -393,6 +393,14 @@ public final class Commands {
       Side side = terms.first() == accepted.account() ? Side.FIRST : Side.SECOND;
       StepResults.addRemarks(result, terms, side, done);
     }
+    if (done.started() instanceof Reply.Failed failed && !failed.code().isTransient()) {
+      result
+          .setCode(ApiError.codeOf(failed.code()))
+          .setDetail("It is approved, but it failed: %s.".formatted(failed.detail()));
+    } else if (done.started() != null) {
+      result.setDetail(
+          done.started() instanceof Reply.Done ? "It has happened." : "It is still under way.");
+    }
     return result.build();
   }
 

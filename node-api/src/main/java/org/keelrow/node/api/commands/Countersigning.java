@@ -13,6 +13,7 @@ import java.util.function.Function;
 import org.keelrow.api.v1.AccessToken.Role;
 import org.keelrow.api.v1.AuditEntry;
 import org.keelrow.api.v1.Contract;
+import org.keelrow.api.v1.ContractAsk;
 import org.keelrow.api.v1.PartyPolicy;
 import org.keelrow.api.v1.ProposalList;
 import org.keelrow.api.v1.Request;
@@ -24,6 +25,7 @@ import org.keelrow.node.api.access.Caller;
 import org.keelrow.node.api.access.Share;
 import org.keelrow.node.api.access.Tokens;
 import org.keelrow.node.api.common.ApiError;
+import org.keelrow.node.api.common.ApiJson;
 import org.keelrow.node.api.common.Inputs;
 import org.keelrow.node.api.common.Notes;
 import org.keelrow.node.api.common.QueryThreads;
@@ -90,27 +92,33 @@ public final class Countersigning implements AutoCloseable {
                       : "")
               .setAction(asked.getAction())
               .setRequestId(asked.getRequest().getRequestId())
-              .setText(asked.getDetail() + contextOf(asked, contracts))
+              .setText(asked.getDetail())
+              .setRequestJson(asked.hasRequest() ? ApiJson.of(asked.getRequest()) : "")
               .setContract(asked.getContract())
               .setExpiresAt(proposal.expiry())
               .setApprovedBy(proposal.approver());
       if (proposal.cents() < Proposal.UNWEIGHED) {
         shown.setAtRisk(proposal.cents());
       }
+      if (!asked.getContract().isEmpty()) {
+        addContext(shown, asked.getRequest(), contracts);
+      }
     }
     return list.build();
   }
 
-  /** A request on a contract does not say what that is, and a decision does not say on what. */
-  private static String contextOf(AuditEntry asked, Function<String, Contract> contracts) {
-    if (asked.getContract().isEmpty()) {
-      return "";
-    }
+  /**
+   * A request on a contract does not say what that is, and a decision does not say on what. The
+   * decision can happen only while its ask lasts.
+   */
+  private static void addContext(
+      WaitingProposal.Builder shown, Request request, Function<String, Contract> contracts) {
     Contract contract;
     try {
-      contract = contracts.apply(asked.getContract());
+      contract = contracts.apply(shown.getContract());
     } catch (ApiError gone) {
-      return gone.detail() + "\n";
+      shown.setText(shown.getText() + gone.detail() + "\n");
+      return;
     }
     Contract.Builder context =
         Contract.newBuilder()
@@ -119,11 +127,14 @@ public final class Countersigning implements AutoCloseable {
             .setSecond(contract.getSecond())
             .setEnd(contract.getEnd())
             .setTerms(contract.getTerms());
-    Request request = asked.getRequest();
-    contract.getAsksList().stream()
-        .filter(ask -> request.hasDecide() && ask.getId() == request.getDecide().getAsk())
-        .forEach(context::addAsks);
-    return "on the contract {\n" + TextFormat.printer().printToString(context).indent(2) + "}\n";
+    for (ContractAsk ask : contract.getAsksList()) {
+      if (request.hasDecide() && ask.getId() == request.getDecide().getAsk()) {
+        context.addAsks(ask);
+        shown.setExpiresAt(Math.min(shown.getExpiresAt(), ask.getExpiry()));
+      }
+    }
+    String fields = TextFormat.printer().printToString(context).indent(2);
+    shown.setText(shown.getText() + "on the contract {\n" + fields + "}\n");
   }
 
   /** Approvers must be able to approve, or the guard could never be changed again. */
@@ -163,8 +174,8 @@ public final class Countersigning implements AutoCloseable {
                   decision.request().getCountersign().getApprove(),
                   proposal != null && Caller.hasEnded(tokens.anyWithId(proposal.token()))),
               reply -> {
-                if (proposal != null && reply instanceof Reply.Done) {
-                  inTheBackground(callback, () -> follow(decision, proposal, reply, callback));
+                if (proposal != null && reply instanceof Reply.Done done) {
+                  inTheBackground(callback, () -> follow(decision, proposal, done, callback));
                 } else {
                   callback.accept(reply);
                 }
@@ -173,7 +184,7 @@ public final class Countersigning implements AutoCloseable {
   }
 
   private void follow(
-      Commands.Accepted decision, Proposal proposal, Reply done, Consumer<Reply> callback) {
+      Commands.Accepted decision, Proposal proposal, Reply.Done done, Consumer<Reply> callback) {
     boolean approves = decision.request().getCountersign().getApprove();
     // A repeat is done too, under any token, and so is the approval of what is approved.
     if (!approves || !proposal.isApproved()) {
@@ -187,8 +198,10 @@ public final class Countersigning implements AutoCloseable {
     var _ =
         start(decision.account(), proposal)
             .completeOnTimeout(
-                done, Math.min(LONGEST_WAIT_MS, decision.waitMs() / 2), TimeUnit.MILLISECONDS)
-            .thenRun(() -> callback.accept(done));
+                Commands.waitElapsed(),
+                Math.min(LONGEST_WAIT_MS, decision.waitMs() / 2),
+                TimeUnit.MILLISECONDS)
+            .thenAccept(started -> callback.accept(done.having(started)));
   }
 
   private void record(Commands.Accepted decision, Proposal proposal) {
