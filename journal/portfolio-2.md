@@ -30,3 +30,5 @@ with the first seal of any index, so the time to meet a call is as it was.
 ## The simulator
 
 Seven in ten of its portfolios have the new rules, beside the old ones and every cheat. Its model of them was written from the reference, and half of its silent publishers now return after about 30 days.
+
+`sim/run --portfolios --from 7000000 --count 64000` ran the 22,300 of those seeds that have portfolios, and none failed. It catches a close-out at another index's curve at seed 1.
