@@ -8,6 +8,7 @@ import org.keelrow.cli.text.Failure;
 import org.keelrow.cli.text.Screen;
 import org.keelrow.cli.text.Table;
 import org.keelrow.cli.text.Words;
+import org.keelrow.deploy.Condition;
 import org.keelrow.deploy.Home;
 import org.keelrow.deploy.NodeRecovery;
 import org.keelrow.deploy.Rewiring;
@@ -17,6 +18,7 @@ import org.keelrow.keeper.client.Recovery;
 import org.keelrow.keeper.quorum.Message.Summary;
 import org.keelrow.keeper.quorum.Position;
 import org.keelrow.net.Endpoint;
+import org.keelrow.net.Problem;
 import org.keelrow.net.ProcessConfig;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -198,6 +200,11 @@ public final class RecoverCommand implements Runnable {
     screen
         .effects()
         .sending("The node goes on from there, unless it or one of its keepers restarts first.");
+    // The node found that fault before it had the yes, and keeps it until it looks again.
+    Background.await(
+        () -> !Condition.of(site, node).problems().contains(Problem.SUPERSEDED),
+        Background.START_PATIENCE,
+        name + " " + Problem.SUPERSEDED.detail() + ".");
     RunCommands.awaitRestart(site, node, before, screen);
   }
 }
