@@ -159,6 +159,8 @@ is a measurement, investigation or review, which decides no design.
 - [one-entry-a-request](one-entry-a-request.md): How repeats join, and which refusals are final. **Current.**
 - [left-out-months](left-out-months.md): What the publisher's node does about months that a curve leaves out. **Current.**
 - [portfolio-2](portfolio-2.md): Calls that can always be met, and close-outs at fresh prices. **Current.**
+- [stated-roles](stated-roles.md): Each copy states its role, and tools compare those facts. **Current.**
+- [days-and-doubts](days-and-doubts.md): Which day a figure belongs to, and when it is in doubt. **Current.**
 - [the-way-back](the-way-back.md): Testing an upgrade against the real last release, in both directions. **Current.**
 - [file-cells](file-cells.md): A cell that the reader does not understand stops its row, and what is ignored is listed. **Current.**
 - [file-doubts](file-doubts.md): Text in a file can raise a doubt, and only the user can lift one. **Partly replaced** by [file-cells](file-cells.md).

@@ -18,22 +18,17 @@
 | Ten million records of segments, and slow guests that hold all places for copies. | Changed by reading, and not shown |
 | One log's records that are set aside keep every log's orphaned segments at that keeper, against their quotas. | By reading |
 | A copy that still hears one other node is not replaced by its standby. | By reading |
-| An operator's token that is replaced without a quorum may work again if the standby takes over before that is saved. | By reading |
 | `restore` in the middle of a change of keepers may go back to the old list with no warning. | By reading |
 | A serving copy that answers `NOT_READY` for a hung disk makes the console turn to the standby. | By reading |
 | An unanswered mark is never claimed, though under `forward.1` it sets the payout if no value is ever posted. | By reading |
 | A notice may act again after a thaw, which costs a cent. | By reading |
-| With `--skip-bad-rows`, a renamed second header with a digit or a gap is only a bad line, and a row of distinct words is taken for a header. | By reading |
-| A switchover reports failure if the takeover itself takes over three seconds. | By reading |
-| A slow ledger clock that runs through a midnight which the ledger had already passed moves that day's end. | By reading |
 | `replan` passes on no quota. | By reading |
 | With far more than 1,024 due notices, one may miss the bound of promise 10. | By reading |
 | A notice names the keepers of the moment, so switching off just after replacing three of them may leave one that nobody may send. | By reading |
 | After an outage of the ledger every node opens a second stream, which can push keepers out of a replica that is full. | By reading |
 | The other end can put off a sleeper's freeze by about three windows, during which only a spare lease's interest runs on. | By reading |
-| A frozen contract's settlement expires at the asker, the pot is collected at the same split, and the approver is told `DONE`. The money is the same. | Seen in the simulator, with an added audit of asks |
+| If a frozen contract's settlement expires at the asker, its word of that is lost, and the pot is then collected at the same split, the approver is told `DONE`. The money is the same. | [Seen in the simulator](bugs/known9-16.md), with a test that is expected to fail |
 | The ledger can wait for a dead candidate after a removal that 0.8.0 left unfinished, or if that candidate's settled seats are two changes old. | By reading |
-| A disk that hangs only in a sync is not reported. | By reading |
 | Damage that is found in `history/index` while a node runs is mended only at the next start, and raises no problem. | By reading |
 | Two keepers waited for news from the ledger whenever `status` was asked for two minutes, on a short clock and at a load of 400. | Seen once |
 | At that load a new node's standby served first, which `CutOffCopyTest` does not expect. | Seen once |
@@ -49,19 +44,25 @@
 | `weekend.toml` closed 27 channels on starved cores, and handed off one lease when nearly alone. `naps.toml` refused 86% of its updates after the nap. | [Seen once each](late-peers.md) |
 | A crowd of opens gets in before a hub can object, and opens that wait for a hub's credit are refused only after three minutes. A counterparty that stalls, with a flood at the hub, can hold a node to one open a window there. | In the simulator, and by reading |
 | While others on its node repay, a party's due contracts and bulk marks can wait 4 s between runs. | By reading |
-| A merge that is under way when a backup is copied into the `records` of a waiting node or a standby can probably delete a restored table. The node would then wait for the rest of the copy. | By reading, after [flake-1](bugs/flake-1.md) |
+| A merge that is under way when a backup is copied into the `records` of a running standby can probably delete a restored table. The node would then wait for the rest of the copy. | By reading, after [flake-1](bugs/flake-1.md) |
 | A hub's list lacked one of its channels, under heavy load and on a short clock. | Seen once |
-| `portfolio open` gives the move that may close it out from the target margin. Between margin steps about half of that can, and less after a hand-off. | By reading |
-| `CLOSING` is left out when a late trade dates a close-out earlier. | By reading |
 | A typed operation on added rules can be done and never answered, if the state does not parse as that type. | Seen for a mark before [roller-2](bugs/roller-2.md), and by reading for others |
-| `UpdateToken` may skip the second approval in the instant that a copy begins to serve. | By reading |
-| A proposal whose ask was granted another way stays listed until it expires, and an approved payment that is unsigned at a restart needs approval again. | By reading |
-| A treasury's payment that loses a race prints both "Nothing was paid" and "It may be paid". | Seen |
+| A proposal whose ask was granted another way stays listed until it expires. | By reading |
 | An open that a restart interrupts can take twice as long as the restart, and a re-route or a change of collateral can still time out on one. | Seen, and by reading |
-| `status` lists members as off while their nodes wait for keepers. | Seen |
-| A curve's length that is given as a bare number of days passes. | Seen |
 | The first `GetBook` after a start takes up to 2 s for 100,000 trades. | Seen |
 | `contract updated` does not say what changed, rows that match by themselves say `approval needed`, and an open's `NO_PATH` names no channel. | Seen |
+| Release 0.8.0 still opens a folder of this release until edition 6 is in force, though without harm. A folder that went from 0.9.0 to 0.8.0 with a delta pending can still be spoilt. | [By reading](bugs/warden-1.md) |
+| A cleanly stopped old disk of a node with no standby still refills keepers that are all blank. `recover` names a node's other copy, and cannot ask it. | By reading |
+| A token that may not read a party is told `FAILED` with `FORBIDDEN`, whatever became of that id. So is one with the wrong role, if the id has left no trace yet. | By reading |
+| The lifetime of an ask that has only been refused as overload begins again after a restart, or after two minutes with no repeat. | By reading |
+| A portfolio whose own index is no longer posted stays open for trades while its publisher seals others. | By reading |
+| A statement has no place for a doubt, so its rows go by a wrong ledger clock until that is put right. | By reading |
+| `risk_feed.py` is not refreshed when a frozen strip's month matures, which has no event. | By reading |
+| A mark's age ignores a machine's suspend, so it may act twice. A revoked token's waiting blotter rows still open. | By reading |
+| Moving a standby's `operator.token` away for a moment may revoke the live token at its takeover. A failed sync is reported as `disk_full`. | By reading |
+| A quicker [gadfly-6](bugs/gadfly-6.md), with the supervisor's pause of 30 s, might leave a sleeper undefended. A flood of notices might push honest first senders out of `Seconders`. | By reading |
+| `keeper replace` for a new address retires the keeper, and a standby's old list may undo `keeper use` at a switchover. | By reading |
+| In the console, a duplicate reference is refused only when the other end approves. | Seen |
 
 ## Checks that are not built or run
 

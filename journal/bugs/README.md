@@ -14,6 +14,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [chaser-7](chaser-7.md): Replicas that went back to their planned folders began a second ledger.
 - [chaser-8](chaser-8.md): An open that waited for its turn could not be withdrawn.
 - [chaser-9](chaser-9.md): After a publisher's silence of 30 days, a call could not be met.
+- [chaser-10](chaser-10.md): `status --all` passed while a planned node was missing from its host.
 - [chaser-11](chaser-11.md): A token was changed with no second approval while its party's key was missing.
 - [chaser-12](chaser-12.md): A treasury paid a reference twice over a gap in its history.
 - [chaser-13](chaser-13.md): A mark that was done was `FAILED` when a read-only token repeated it.
@@ -24,6 +25,11 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [delta-2](delta-2.md): One flipped bit and a switchover spoilt a node, its standby and all four keepers.
 - [delta-3](delta-3.md): One flipped bit in `data/edition` kept a process down.
 - [delta-4](delta-4.md): A standby whose disk ended no sync said that it was ready.
+- [known9-10](known9-10.md): A report of a day before the upgrade to 0.9.0 could be wrong.
+- [known9-16](known9-16.md): An approver was told `DONE` for a settlement that had expired.
+- [known9-18](known9-18.md): A slow switchover reported failure, and `status` misread its census.
+- [logbook-1](logbook-1.md): A revoked approver's word still made a token.
+- [logbook-2](logbook-2.md): After 50,000 small payments every cent needed a second approval.
 - [margin-2](margin-2.md): A quarter gave other prices once its first month was over.
 - [margin-3](margin-3.md): A curve that was corrected in time still moved cash.
 - [margin-4](margin-4.md): A month that curves left out drew no margin.
@@ -31,8 +37,27 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [margin-7](margin-7.md): A small slip in any curve went uncounted by trust.
 - [news-1](news-1.md): `portfolio settle` gave away a sealed curve's gain.
 - [news-4](news-4.md): A treasury paid two spellings of one reference.
+- [news-5](news-5.md): With `--index`, a curve was sealed without its bad rows.
+- [news-6](news-6.md): A period of `11/01/2027` was November, whatever `--date-order` said.
+- [news-8](news-8.md): The new command line said that a running node of 0.8.0 could not be reached.
+- [office-1](office-1.md): `post-curve --index` dropped rows, or posted another column.
+- [office-2](office-2.md): A blotter's quarter opened as one month.
+- [office-3](office-3.md): A file with no `book` wiped the books of its trades.
+- [office-4](office-4.md): At a month's end, a forward's gain was listed as $0.
+- [office-5](office-5.md): A curve's quarter still priced one month.
+- [office-6](office-6.md): A value that was dated by an instant went to the wrong day.
+- [office-7](office-7.md): A row under a renamed header opened with its collaterals swapped.
+- [office-8](office-8.md): Ten seconds of a slow clock across a midnight rewrote two closed days.
 - [office-9](office-9.md): A curve passed in the wrong unit, after one in the right unit.
+- [office-10](office-10.md): `profit` for a closed month gave today's realised gain.
+- [office-11](office-11.md): A desk that went off after signing kept a settled contract in its books.
 - [office-12](office-12.md): `portfolio settle` gave away the newest curve's gain with no question.
+- [office-13](office-13.md): A blotter's row opened though it named another index, counterparty or size.
+- [office-14](office-14.md): Rows with the remarks `subs failed` and `declined by client` opened.
+- [office-15](office-15.md): After a late trade, a portfolio was closed out with no event `CLOSING`.
+- [prober-1](prober-1.md): A standby that waited for its operator's token stopped the command line.
+- [prober-2](prober-2.md): A treasury forgot a payment that it had reported as paid.
+- [prober-3](prober-3.md): A treasury paid twice for references that looked the same.
 - [screen-1](screen-1.md): The desk did not show a margin call.
 - [screen-2](screen-2.md): An approver was told "done" of a payment that failed.
 - [screen-3](screen-3.md): Only four of six curves were drawn.
@@ -49,11 +74,16 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [sly-2](sly-2.md): One lying keeper crashed a node that had lost its disk.
 - [spare-behind](spare-behind.md): A spare keeper could not keep up with a busy node.
 - [steward-1](steward-1.md): `backup` and its rehearsal passed a file that lacked a party's key.
+- [steward-3](steward-3.md): A crash dropped up to a minute of payments from the audit trail.
 - [steward-4](steward-4.md): An old backup restored an old state, once keepers that a `recover` gave up had come back.
 - [steward-6](steward-6.md): After a full disk, `join` said to run it again, and then refused for good.
 - [steward-7](steward-7.md): After a restore and a `recover`, the replaced copy came back with its old keepers, and both copies paid.
 - [warden-1](warden-1.md): 0.8.0 served on a folder of 0.9.0, and the node's contracts were then destroyed.
 - [warden-2](warden-2.md): A node that was restored beside another kept its old API port, and one of the two stayed down.
+- [warden-3](warden-3.md): `replan` took a standby with a full disk for the serving copy.
+- [warden-4](warden-4.md): A standby that lacked the added rules passed `status`, took over and kept serving.
+- [warden-5](warden-5.md): `replan` left a returned keeper with a node's old identity.
+- [warden-6](warden-6.md): `replan` let a standby give its leaked identity to a keeper.
 - [wire-1](wire-1.md): A repeat that the API found invalid was told `FAILED`, though its payment was made.
 - [wire-4](wire-4.md): Pending payments were `FAILED` when their token was revoked.
 - [wire-5](wire-5.md): A restored node called a good token revoked.
@@ -63,6 +93,8 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [wire-9](wire-9.md): A client with short waits never heard an outcome from a busy node.
 - [witness-1](witness-1.md): The audit trail named tokens as approvers that had only repeated an approval.
 - [witness-2](witness-2.md): A restart used up the approval of a payment that it lost.
+- [witness-3](witness-3.md): At a switchover, a token was listed as having used none of its limit.
+- [witness-4](witness-4.md): A finished ask was pending again whenever its contract was busy.
 
 ## Bugs of 0.8.0
 

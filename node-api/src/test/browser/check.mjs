@@ -9,7 +9,9 @@ import {
 } from './driver.mjs';
 import { marginCall } from './margin-call.mjs';
 
+/** Each panel refreshes by itself, so the terms may be a moment behind the headline. */
 async function showsNoLiveFigures(page) {
+  await card(page, 'Terms').getByText('Matures').first().waitFor({ state: 'detached' });
   assert.doesNotMatch(await page.locator('main').innerText(), /Mark|Matures|runs out/);
   assert.equal(await page.locator('main button').count(), 0);
 }

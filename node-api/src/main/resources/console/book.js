@@ -87,8 +87,11 @@ async function positions(query) {
   const [byIndex, byMonth] = [by.includes('INDEX'), by.includes('MONTH')];
   const total = { ...book.total, isTotal: true };
   const names = {
-    INDEX: ['Index', ({ index, month, unit }) =>
-      [link(index, 'desk', party, { index, month }), html('small', {}, `${month && `${month}, `}by the ${unitOf(unit)}`)]],
+    INDEX: ['Index', ({ index, month, unit, publisher }) => [
+      link(index, 'desk', party, { index, month }),
+      html('small', {}, `${month && `${month}, `}by the ${unitOf(unit)}`),
+      book.rows.some((other) => other.index === index && other.publisher?.name !== publisher?.name) && html('small', {}, `from ${publisher?.name}`),
+    ]],
     MONTH: !byIndex && ['Month', (row) => row.month],
     COUNTERPARTY: ['With', (row) => row.counterparty.name],
     BOOK: ['Book', (row) => row.book || 'none'],
@@ -111,9 +114,7 @@ async function positions(query) {
       '>Collateral': (row) => dollars(row.own_collateral),
       'Nearest its cap': (row) => row.nearest_cap && link(capMeter(row.nearest_cap_ppm / 1e6), 'contract', party, { id: row.nearest_cap }),
     }, 'No open forwards.'),
-    book.portfolios_left_out > 0 && warning(`This leaves out ${plural(book.portfolios_left_out, 'portfolio')}, since some events cannot be read.`),
-    book.contracts_in_doubt > 0 &&
-      warning(`The figures may be wrong for ${plural(book.contracts_in_doubt, 'contract')} that release 0.8.0 or an earlier one changed or ended since.`),
+    book.doubts.map((doubt) => warning(doubt)),
   ];
 }
 
@@ -122,7 +123,7 @@ export const resultPanel = (party) => panel({
   width: 'half',
   content: async () => {
     const { to } = await today(party);
-    const { days, total } = await call('GetBook', { party, from: daysBefore(to, DAYS_DRAWN - 1), by: ['MONTH'], with_days: true });
+    const { days, total, doubts } = await call('GetBook', { party, from: daysBefore(to, DAYS_DRAWN - 1), by: ['MONTH'], with_days: true });
     if (days.length === 0) return note('Not known, since some of the events cannot be read.');
     return [
       lines({
@@ -135,6 +136,7 @@ export const resultPanel = (party) => panel({
         format: (cents) => change(Math.round(cents)).replace(/\.00$/, ''),
       }),
       legend(['Since the first day', 'Each day']),
+      doubts.map((doubt) => warning(doubt)),
       note(gain(total.result), ` in ${DAYS_DRAWN} days, before interest and fees.`),
     ];
   },

@@ -88,7 +88,7 @@ function contracts(party, { index = '', month = '', search = '', ended }) {
         With: peerOf,
         Trade: describe,
         '>Valued at': ifRunning((row) =>
-          [price(row.at_curve?.price ?? positionOf(row).mark, row.terms.forward.unit), html('small', {}, row.at_curve ? 'the curve' : 'the mark')]),
+          [price(row.at_curve?.price ?? positionOf(row).mark, row.terms.forward.unit), html('small', {}, !row.at_curve ? 'the mark' : row.at_curve.date ? 'the curve' : 'the fixings')]),
         '>Value': (row) => hasOpened(row) && (!row.value ? 'not known' : [
           gain(row.at_curve?.value ?? row.value),
           row.margin && cutOf(row) !== 0n && html('small', {}, `${change(BigInt(row.value) + cutOf(row))} if the stakes did not cap it`),

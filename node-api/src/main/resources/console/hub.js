@@ -84,7 +84,7 @@ async function interest(party) {
     !report.complete && note('Still counting.'),
     table(best.slice(0, LINES_SHOWN), { Neighbour: (line) => line.neighbour.name, ...columns }, 'None yet.'),
     table(report.by_day.slice(-LINES_SHOWN).reverse(),
-      { 'Day, from (UTC)': (line) => line.began.slice(0, 16).replace('T', ' '), ...columns }),
+      { 'Day (UTC)': (line) => line.began.slice(0, 10), ...columns }),
     Math.max(best.length, report.by_day.length) > LINES_SHOWN &&
       note('These are the top neighbours and the latest days. For all: keelrow hub interest.'),
   ];
