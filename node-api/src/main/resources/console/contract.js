@@ -106,7 +106,7 @@ function terms(_, contract) {
     forward && ['Pricing dates', isStrip(contract) ? 'the weekdays of each month, which settles on its own average' : describeDates(forward)],
     isStrip(contract) && ['Months', describeMonths(contract).map((each) => html('div', {}, each))],
     forward && forward.step !== '1' && ['Rounded to', `a multiple of ${price(forward.step, forward.unit)}`],
-    ...(portfolio ? portfolioFacts(portfolio) : []),
+    ...(portfolio ? portfolioFacts(portfolio, contract.margin) : []),
     balance && ['Stakes', `${dollars(balance.stakes.first)} from ${contract.first.name}, ${dollars(balance.stakes.second)} from ${contract.second.name}`],
     raw && ['Parameters', html('code', {}, raw.params)],
     !isOver(contract) && ['Matures', contract.maturity ? clock.when(contract.maturity) : 'not known'],

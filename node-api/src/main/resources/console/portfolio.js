@@ -21,16 +21,21 @@ export function describeOrder(contract, { trade, top_up: topUp, waive }) {
     + (trade.id && ` (${trade.id})`) + (waive ? ', and waive the margin until the next curve' : '');
 }
 
-export const describeTimeOff = (terms) =>
-  `each end can safely be off for less than ${clock.length(terms.grace_blocks)} at a time. No top-up is signed meanwhile, so if it is off`
-  + ` for longer, a move of about ${percent(BigInt(terms.call_move_ppm) / 1000n * 1000n)} may close the portfolio at the curve`;
+/** By the book as it stands, if that has a figure, and otherwise by the terms. */
+export function describeTimeOff(terms, margin) {
+  const standing = margin?.call_move_ppm;
+  const move = BigInt(standing ?? terms.call_move_ppm) / 1000n * 1000n;
+  const cause = move === 0n ? 'any curve' : `a move of about ${percent(move)} ${standing ? 'from the present prices' : 'in all prices'}`;
+  return `each end can safely be off for less than ${clock.length(terms.grace_blocks)} at a time. No top-up is signed meanwhile, so if it is off`
+    + ` for longer, ${cause} may close the portfolio at the curve`;
+}
 
-export const portfolioFacts = (terms) => [
+export const portfolioFacts = (terms, margin) => [
   ['Publisher', terms.publisher],
   ...terms.indexes.map((each) => ['Index', `${each.name} by the ${words(each.unit)}, on a margin of ${percent(each.margin_ppm)}`]),
   ['Months', `${span(terms.first_month, terms.months)}; the first cut-off is ${clock.when(terms.first_cut_off)}`],
   ['Each stake follows', `${terms.cushion_ppm / 1e6} times the margin, and is at least ${dollars(terms.least_stake)}`],
-  ['Time off', describeTimeOff(terms)],
+  ['Time off', describeTimeOff(terms, margin)],
 ];
 
 export function describeCall({ call, closed_out: closedOut }) {

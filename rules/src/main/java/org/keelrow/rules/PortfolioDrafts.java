@@ -9,6 +9,7 @@ import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.rules.LeasePayment;
 import org.keelrow.protocol.rules.Margin;
+import org.keelrow.protocol.rules.MarginRules.Footing;
 import org.keelrow.protocol.rules.Refusal;
 
 /**
@@ -22,6 +23,18 @@ record PortfolioDrafts(
     PortfolioPrices prices,
     Margin margin,
     long height) {
+
+  /** A margin step is due once an end is off its target by one part in so many. */
+  private static final int PARTS = 6;
+
+  /** A seller is called first, since a rise also raises the margin. */
+  static long leastCallMovePpm(PortfolioTerms terms) {
+    long million = PortfolioTerms.MILLION;
+    long rate =
+        terms.indexes().stream().mapToLong(PortfolioTerms.Index::marginPpm).min().orElseThrow();
+    long lowest = terms.cushionPpm() - Math.ceilDiv(terms.cushionPpm(), PARTS);
+    return Math.max(0, lowest - million) * rate / (million + rate);
+  }
 
   PortfolioOperation draft(PortfolioOrder order, Hash lease) {
     Refusal.CONTRACT_ENDED.unless(
@@ -52,7 +65,7 @@ record PortfolioDrafts(
         gain == 0 ? null : new LeasePayment(lease, gain));
   }
 
-  List<PortfolioOrder> due(boolean onHubs) {
+  List<PortfolioOrder> due(Footing footing) {
     List<PortfolioOrder> due = new ArrayList<>();
     if (!isOpen() || !hasACurve()) {
       return due;
@@ -60,7 +73,13 @@ record PortfolioDrafts(
     boolean called = margin.call() != null;
     boolean needsACurve =
         margin.curve() > state.since() && (called || height >= state.since() + 7 * terms.day());
-    if (onHubs ? needsACurve || margin.isShort() || isOffTarget() : called && margin.isShort()) {
+    boolean restores =
+        switch (footing) {
+          case ON_HUBS -> margin.isShort() || needsACurve || isOffTarget();
+          case HANDED_OFF -> margin.isShort() || isFar(margin.target() - lowerCover());
+          case WAIVED -> false;
+        };
+    if (restores) {
       due.add(PortfolioOrder.MARGIN_STEP);
     }
     if (!margin.isShort()) {
@@ -103,11 +122,19 @@ record PortfolioDrafts(
   /** With no lots left, all that is above the least stake comes out. */
   private boolean isOffTarget() {
     long target = margin.target();
-    long off =
-        Math.max(
-            Math.abs(state.stakes().first() + margin.value() - target),
-            Math.abs(state.stakes().second() - margin.value() - target));
-    return state.lots().isEmpty() ? off > 0 || margin.value() != 0 : off >= Math.ceilDiv(target, 6);
+    long higherCover = state.stakes().total() - lowerCover();
+    long off = Math.max(target - lowerCover(), higherCover - target);
+    return state.lots().isEmpty() ? off > 0 || margin.value() != 0 : isFar(off);
+  }
+
+  /** The lower of the ends' stakes plus their values. */
+  private long lowerCover() {
+    return Math.min(
+        state.stakes().first() + margin.value(), state.stakes().second() - margin.value());
+  }
+
+  private boolean isFar(long offTarget) {
+    return offTarget >= Math.ceilDiv(margin.target(), PARTS);
   }
 
   private PortfolioOrder freeing(Lots.Slot slot) {

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.doc.Amounts;
@@ -19,6 +20,8 @@ import org.keelrow.protocol.rules.Refusal;
 public final class PortfolioPrices {
   /** A lot's price counts up to this many cents, so that no sum can overflow. */
   static final long HIGHEST = 1L << 32;
+
+  private static final int THOUSAND = 1000;
 
   /** A state's value for the first end, and the margin that each end needs beside it. */
   public record Worth(long value, long margin) {
@@ -126,14 +129,44 @@ public final class PortfolioPrices {
 
   /** No honest end signs for a month with no price, so that counts as 0. */
   public Worth worth(PortfolioState state, long curve, long height) {
+    return worth(state, curve, height, 0);
+  }
+
+  /**
+   * How far each open month's price may move from a curve, either way, with neither end short. It
+   * is rounded down to a thousandth, and empty if they could all double or fall to nothing.
+   */
+  public OptionalLong callMovePpm(PortfolioState state, long curve, long height) {
+    IntPredicate calls =
+        move ->
+            worth(state, curve, height, move).shortfalls(state.stakes()).total() > 0
+                || worth(state, curve, height, -move).shortfalls(state.stakes()).total() > 0;
+    if (!calls.test(THOUSAND)) {
+      return OptionalLong.empty();
+    }
+    int safe = 0;
+    for (int step = Integer.highestOneBit(THOUSAND); step > 0; step /= 2) {
+      safe += safe + step < THOUSAND && !calls.test(safe + step) ? step : 0;
+    }
+    return OptionalLong.of(safe * PortfolioTerms.MILLION / THOUSAND);
+  }
+
+  /**
+   * A state's worth once each open month's price has moved by so many thousandths the first end's
+   * way.
+   */
+  private Worth worth(PortfolioState state, long curve, long height, int move) {
     long value = state.cash();
     long[] bought = new long[terms.indexes().size()];
     long[] sold = new long[bought.length];
     for (Map.Entry<Lots.Slot, Long> held : state.lots().bySlot().entrySet()) {
       Month month = month(held.getKey());
-      long worth = held.getValue() * month.price(curve, height).orElse(0);
+      boolean isOpen = !month.hasMatured(height);
+      long price = month.price(curve, height).orElse(0);
+      long moved = isOpen ? price * move * Long.signum(held.getValue()) / THOUSAND : 0;
+      long worth = held.getValue() * Math.min(price + moved, HIGHEST);
       value += worth;
-      if (!month.hasMatured(height)) {
+      if (isOpen) {
         (worth > 0 ? bought : sold)[month.slot.index()] += Math.abs(worth);
       }
     }

@@ -208,10 +208,24 @@ public final class PortfolioRules implements MarginRules {
 
   @Override
   public List<Blob> dueOrders(
-      Blob params, Blob state, Fixings fixings, long height, boolean onHubs) {
-    return drafts(params, state, fixings, height).due(onHubs).stream()
+      Blob params, Blob state, Fixings fixings, long height, Footing footing) {
+    return drafts(params, state, fixings, height).due(footing).stream()
         .map(PortfolioOrder::toBlob)
         .toList();
+  }
+
+  @Override
+  public @Nullable Long waivedAt(Blob operation) {
+    PortfolioOperation its = PortfolioOperation.of(operation);
+    return its.order().kind() == PortfolioOrder.Kind.WAIVING ? its.since() : null;
+  }
+
+  /**
+   * The least move of all prices that can call a book of one side while no margin step is due. A
+   * book as it stands has its own, in {@link PortfolioPrices#callMovePpm}.
+   */
+  public static long leastCallMovePpm(PortfolioTerms terms) {
+    return PortfolioDrafts.leastCallMovePpm(terms);
   }
 
   @Override

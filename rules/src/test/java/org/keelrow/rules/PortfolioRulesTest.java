@@ -8,6 +8,9 @@ import java.time.YearMonth;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.keelrow.protocol.chain.FixingBook;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
@@ -22,6 +25,7 @@ import org.keelrow.protocol.rules.Fixings;
 import org.keelrow.protocol.rules.LeasePayment;
 import org.keelrow.protocol.rules.Margin;
 import org.keelrow.protocol.rules.MarginRules;
+import org.keelrow.protocol.rules.MarginRules.Footing;
 import org.keelrow.protocol.rules.Refused;
 import org.keelrow.protocol.rules.RuleBook;
 
@@ -76,14 +80,14 @@ class PortfolioRulesTest {
   void aFlatBookPaysItsGainAndKeepsTheLeastStake() {
     carryOut(trade(0, 10, PRICE));
     carryOut(trade(0, -10, PRICE + 10_00));
-    assertThat(due(true)).containsExactly(PortfolioOrder.MARGIN_STEP);
+    assertThat(due(Footing.ON_HUBS)).containsExactly(PortfolioOrder.MARGIN_STEP);
 
     assertThat(carryOut(PortfolioOrder.MARGIN_STEP).payment())
         .extracting(LeasePayment::gain)
         .isEqualTo(100_00L);
     assertThat(RULES.stakes(PARAMS, state)).isEqualTo(both(LEAST));
     assertThat(RULES.atRisk(PARAMS, state, Side.SECOND)).isEqualTo(LEAST + 100_00);
-    assertThat(due(true)).isEmpty();
+    assertThat(due(Footing.ON_HUBS)).isEmpty();
   }
 
   @Test
@@ -98,7 +102,8 @@ class PortfolioRulesTest {
     curve(49, PRICE);
     book.reach(53);
     assertThat(margin().isClosing()).isFalse();
-    assertThat(due(true)).containsExactly(PortfolioOrder.REFRESH, PortfolioOrder.MARGIN_STEP);
+    assertThat(due(Footing.ON_HUBS))
+        .containsExactly(PortfolioOrder.REFRESH, PortfolioOrder.MARGIN_STEP);
     curve(54, PRICE / 100);
     assertThatThrownBy(() -> carryOut(PortfolioOrder.WAIVER)).hasMessageContaining("closing");
     curve(57, PRICE * 90 / 100);
@@ -173,6 +178,50 @@ class PortfolioRulesTest {
         .isInstanceOf(Refused.class);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"ON_HUBS", "HANDED_OFF"})
+  void whileNoStepIsDueNoCallIsNearerThanTheTermsSay(Footing footing) {
+    carryOut(trade(0, 10, PRICE));
+    long nearest = Long.MAX_VALUE;
+    for (int perMille = 920; perMille <= 1080; perMille += 2) {
+      curve(book.height() + 1, PRICE * perMille / 1000);
+      book.reach(book.height() + TERMS.correction());
+      // The same book, as if it had been agreed at this curve.
+      carryOut(PortfolioOrder.WAIVER);
+      if (due(footing).isEmpty()) {
+        nearest = Math.min(nearest, callMovePpm());
+      }
+    }
+    assertThat(PortfolioRules.leastCallMovePpm(TERMS)).isEqualTo(41_666);
+    assertThat(nearest).isBetween(41_000L, 43_000L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, 0, 83", "-10, 0, 83", "10, -10, 45", "10, -5, 58"})
+  void theMoveThatIsShownBringsNoCallAndOneThatIsALittleLargerDoes(
+      int june, int july, int perMille) {
+    carryOut(trade(0, june, PRICE));
+    if (july != 0) {
+      carryOut(trade(1, july, PRICE));
+    }
+    assertThat(callMovePpm()).isEqualTo(perMille * 1000);
+
+    for (int move = perMille; move <= perMille + 1; move++) {
+      assertThat(margin().call()).isNull();
+      for (int way : List.of(-1, 1)) {
+        book.reach(book.height() + 1);
+        post(
+            "C5TC/F",
+            Curves.dateOf(JUNE.plusMonths(1)),
+            PRICE * (1000 - way * move) / 1000,
+            "day/F");
+        curve(book.height(), PRICE * (1000 + way * move) / 1000);
+        book.reach(book.height() + TERMS.correction());
+      }
+    }
+    assertThat(margin().call()).isNotNull();
+  }
+
   @Test
   void aWaiverLastsUntilTheNextCurve() {
     carryOut(trade(0, 10, PRICE));
@@ -180,11 +229,11 @@ class PortfolioRulesTest {
     book.reach(34);
     assertThat(carryOut(PortfolioOrder.WAIVER).stakes()).isNull();
     assertThat(margin().call()).isNull();
-    assertThat(due(false)).isEmpty();
+    assertThat(due(Footing.WAIVED)).isEmpty();
     curve(54, PRICE * 85 / 100);
     book.reach(58);
     assertThat(margin().call()).extracting(Margin.Call::at).isEqualTo(58L);
-    assertThat(due(false)).containsExactly(PortfolioOrder.MARGIN_STEP);
+    assertThat(due(Footing.HANDED_OFF)).containsExactly(PortfolioOrder.MARGIN_STEP);
   }
 
   @Test
@@ -270,7 +319,7 @@ class PortfolioRulesTest {
     book.reach(1000 + 6 * DAY);
     assertThatThrownBy(() -> carryOut(trade(0, -10, PRICE))).hasMessageContaining("final price");
     assertThat(margin().required()).isZero();
-    assertThat(due(false)).containsExactly(trade(0, -10, PRICE + 5));
+    assertThat(due(Footing.HANDED_OFF)).containsExactly(trade(0, -10, PRICE + 5));
   }
 
   @Test
@@ -343,10 +392,16 @@ class PortfolioRulesTest {
     return PortfolioOperation.of(operation);
   }
 
-  private List<PortfolioOrder> due(boolean onHubs) {
-    return RULES.dueOrders(PARAMS, state, book, book.height(), onHubs).stream()
+  private List<PortfolioOrder> due(Footing footing) {
+    return RULES.dueOrders(PARAMS, state, book, book.height(), footing).stream()
         .map(PortfolioOrder::of)
         .toList();
+  }
+
+  private long callMovePpm() {
+    return new PortfolioPrices(TERMS, book)
+        .callMovePpm(PortfolioState.of(state), margin().curve(), book.height())
+        .orElseThrow();
   }
 
   private Margin margin() {

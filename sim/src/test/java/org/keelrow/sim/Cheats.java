@@ -103,6 +103,7 @@ final class Cheats {
     world.wires.gates.add(this::passes);
     world.chain.readers.add(loot.seen::note);
     world.chain.watchers.add(this::onBlock);
+    portfolios.schedule(() -> isActive() && !keepsThePeace());
     harassment.schedule();
     informers.schedule();
     if (world.plan.hasInterestPlots()) {

@@ -1,6 +1,7 @@
 package org.keelrow.sim;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.Blob;
@@ -47,6 +48,24 @@ final class PortfolioCheats {
     dice = new Dice(world.plan.seed() + 19);
     percent = dice.oneOf(0, 15, 50);
     moves = dice.some(IntStream.range(0, 8).boxed().toList());
+  }
+
+  /** Some second ends also abuse the steps that need no person, whenever the cheats are active. */
+  void schedule(BooleanSupplier isActive) {
+    Dice choice = new Dice(world.plan.seed() + 23);
+    var cheats =
+        new MarginStepCheats(
+            world, letter -> forgeries.send(letter.from(), letter.to(), letter.message()));
+    List<Integer> hubs = List.of(choice.pick(world.plan.hubAccounts()));
+    switch (choice.below(4)) {
+      case 0 ->
+          world.wires.gates.add(
+              letter -> !isActive.getAsBoolean() || cheats.namesTheHubs(letter, hubs));
+      case 1 ->
+          world.wires.gates.add(
+              letter -> !isActive.getAsBoolean() || cheats.leavesUnfinished(letter));
+      default -> {}
+    }
   }
 
   void onBlock() {

@@ -200,17 +200,17 @@ class PortfoliosTest {
   }
 
   @Test
-  void afterAHandOffOnlyACallBringsItBackToHubsAndThePotPays() {
+  void afterAHandOffTradesGoOnAndACallBringsItBackToHubsAndThePotPays() {
     p.trade(30, PRICE);
     Hash pot = p.view(ALICE).version().lease();
     scene.done(scene.clients.ask(ALICE, new Command.HandOff(p.address)));
-    p.day(PRICE * 106 / 100);
-    p.trade(-1, PRICE * 106 / 100);
+    p.day(PRICE * 103 / 100);
+    p.trade(-1, PRICE * 103 / 100);
     assertThat(p.view(ALICE).version().lease()).isEqualTo(pot);
 
     p.day(PRICE * 115 / 100);
     assertThat(p.view(ALICE).leases()).hasSize(1).doesNotContain(pot);
-    assertThat(p.paidTo(ALICE)).isEqualTo(PRICE * (29 * 15 + 6) / 100);
+    assertThat(p.paidTo(ALICE)).isEqualTo(PRICE * (29 * 15 + 3) / 100);
     p.audit();
   }
 

@@ -28,6 +28,7 @@ final class Schedule {
     new InterestLimits(world).watch();
     portfolioAudit = new PortfolioAudit(world, clients);
     portfolioAudit.watch();
+    new MarginStepAudit(world, clients).watch();
     treasuries = new Treasuries(world, clients);
     hasPortfolios = plan.hasPortfolios();
     hasSweeps = plan.hasSweeps();

@@ -60,7 +60,7 @@ class PortfolioOnProcessesTest extends OnAMachineTestBase {
 
   private void openOnlyWithConsent() throws Exception {
     assertThat(as("alice", opening("P1", "900,000")).failed(1))
-        .contains("safely be off for less than 6 s", "about 8.3%", "The hubs ask 8%")
+        .contains("safely be off for less than 6 s", "about 4.1%", "The hubs ask 8%")
         .contains("its day is 45 blocks", "--confirm");
     assertThat(as("alice", opening("P1", "900,000") + " --index P4TC:day").failed(1))
         .contains("no price for P4TC");

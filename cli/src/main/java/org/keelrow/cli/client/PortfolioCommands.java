@@ -8,6 +8,7 @@ import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.OpenContract;
 import org.keelrow.api.v1.Operation;
 import org.keelrow.api.v1.Portfolio;
+import org.keelrow.api.v1.PortfolioMargin;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.SetLimit;
 import org.keelrow.api.v1.SettleContract;
@@ -38,7 +39,13 @@ public final class PortfolioCommands {
     Session session = order.session();
     Portfolio terms = options.terms(order);
     if (!session.json()) {
-      session.screen().note("Time off: " + PortfolioText.timeOff(terms, session.times()) + ".");
+      session
+          .screen()
+          .note(
+              "Time off: "
+                  + PortfolioText.timeOff(
+                      terms, PortfolioMargin.getDefaultInstance(), session.times())
+                  + ".");
     }
     opening.send(
         "portfolio",

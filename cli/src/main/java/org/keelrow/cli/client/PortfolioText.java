@@ -37,11 +37,19 @@ final class PortfolioText {
                     "The portfolio has no index %s. It has %s.".formatted(index, indexes(terms))));
   }
 
-  static String timeOff(Portfolio terms, Times times) {
+  /** By the book as it stands, if that has a figure, and otherwise by the terms. */
+  static String timeOff(Portfolio terms, PortfolioMargin margin, Times times) {
+    long move = margin.hasCallMovePpm() ? margin.getCallMovePpm() : terms.getCallMovePpm();
+    String cause =
+        move < 1000
+            ? "any curve"
+            : "a move of about %s %s"
+                .formatted(
+                    Percent.of(move / 1000 * 1000),
+                    margin.hasCallMovePpm() ? "from the present prices" : "in all prices");
     return ("each end can safely be off for less than %s at a time. No top-up is signed meanwhile, so if"
-            + " it is off for longer, a move of about %s may close the portfolio at the curve")
-        .formatted(
-            times.blocks(terms.getGraceBlocks()), Percent.of(terms.getCallMovePpm() / 1000 * 1000));
+            + " it is off for longer, %s may close the portfolio at the curve")
+        .formatted(times.blocks(terms.getGraceBlocks()), cause);
   }
 
   static String order(Contract contract, Portfolio.Order order) {
@@ -109,7 +117,9 @@ final class PortfolioText {
                 BigDecimal.valueOf(terms.getCushionPpm(), 6).stripTrailingZeros().toPlainString(),
                 Dollars.of(terms.getLeastStake())));
     facts.row("Rules", terms.getRules());
-    facts.row("Time off", timeOff(terms, times)).any("Warning", contract.getWarning());
+    facts
+        .row("Time off", timeOff(terms, contract.getMargin(), times))
+        .any("Warning", contract.getWarning());
     if (contract.getState().hasPortfolio()) {
       addMargin(facts, contract, times);
     }

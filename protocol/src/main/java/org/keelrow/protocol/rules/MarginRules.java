@@ -12,6 +12,15 @@ import org.keelrow.protocol.doc.Side;
  * docs/reference/portfolio.md.
  */
 public interface MarginRules extends ContractRules {
+  /** What the state does not say, and decides how closely the stakes follow their targets. */
+  enum Footing {
+    ON_HUBS,
+    /** The stakes cost no interest, so only an end that is too low is worth a new lease. */
+    HANDED_OFF,
+    /** Both owners have waived the margin at the latest curve that counts. */
+    WAIVED
+  }
+
   @Override
   MarginRules forOneContract();
 
@@ -37,12 +46,11 @@ public interface MarginRules extends ContractRules {
   /** The order that an operation claims to carry out. */
   Blob orderOf(Blob operation);
 
-  /**
-   * The orders that the ends agree on now with no person, the best first.
-   *
-   * @param onHubs false after a hand-off, which only a call may undo
-   */
-  List<Blob> dueOrders(Blob params, Blob state, Fixings fixings, long height, boolean onHubs);
+  /** The orders that the ends agree on now with no person, the best first. */
+  List<Blob> dueOrders(Blob params, Blob state, Fixings fixings, long height, Footing footing);
+
+  /** The curve at which an operation waives the margin. Null if it is no waiver. */
+  @Nullable Long waivedAt(Blob operation);
 
   /** The height of the prices at which the state was agreed. */
   long since(Blob state);

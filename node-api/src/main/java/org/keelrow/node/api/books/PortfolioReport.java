@@ -2,6 +2,7 @@ package org.keelrow.node.api.books;
 
 import java.time.LocalDate;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.keelrow.api.v1.Contract;
 import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.PortfolioMargin;
@@ -126,6 +127,10 @@ public final class PortfolioReport {
       // A margin step pays the value as far as the stakes go, and the new stakes make up the rest.
       long unpaid = margin.value() - state.within(margin.value());
       shown.setNextStake(Math.max(0, margin.target() - sign * unpaid)).setBlocked(view.blocked());
+      (margin.call() != null
+              ? OptionalLong.of(0)
+              : new PortfolioPrices(terms, fixings).callMovePpm(state, margin.curve(), height))
+          .ifPresent(shown::setCallMovePpm);
     }
     return shown;
   }

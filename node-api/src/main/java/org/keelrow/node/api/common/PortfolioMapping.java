@@ -30,8 +30,6 @@ import org.keelrow.rules.PortfolioTrade;
 
 /** A portfolio's terms, orders and state, between the schema and the rules. */
 public final class PortfolioMapping {
-  private static final long MILLION = 1_000_000;
-
   private PortfolioMapping() {}
 
   /** Null for any other contract. */
@@ -119,7 +117,7 @@ public final class PortfolioMapping {
             .setCurveHeight(terms.since())
             .setRules(terms.rules().name())
             .setGraceBlocks(terms.grace())
-            .setCallMovePpm(callMovePpm(terms));
+            .setCallMovePpm(PortfolioRules.leastCallMovePpm(terms));
     for (PortfolioTerms.Index index : terms.indexes()) {
       shown
           .addIndexesBuilder()
@@ -164,13 +162,6 @@ public final class PortfolioMapping {
           .setPrice(trade.price());
     }
     return shown.build();
-  }
-
-  /** A seller is called first, since a rise also raises the margin. */
-  private static long callMovePpm(PortfolioTerms terms) {
-    long rate =
-        terms.indexes().stream().mapToLong(PortfolioTerms.Index::marginPpm).min().orElseThrow();
-    return (terms.cushionPpm() - MILLION) * rate / (MILLION + rate);
   }
 
   private static PortfolioTerms.Index read(Portfolio.Index index) {

@@ -310,6 +310,9 @@ final class ContractAsks {
         continue;
       }
       if (!own && ask.stage() == Ask.Stage.WAITING) {
+        if (approveIfNowDue(c, contract, ask)) {
+          continue;
+        }
         // Its withdrawal may have been lost, and the asker answers this by repeating that.
         if (repeat) {
           reply(c, contract, ask);
@@ -332,6 +335,33 @@ final class ContractAsks {
         contract.inFlight.queue.putIfAbsent(StepId.of(step), step);
       }
     }
+  }
+
+  /**
+   * Whether the other end's ask needs no person, because the rules make its step due. A route is
+   * somebody's choice. The step must have been tried out.
+   */
+  private static boolean isDue(ContractContext c, ContractState contract, Ask ask) {
+    return ask.route().equals(Route.ANY)
+        && (DueOperations.isDue(c, contract, ask.step())
+            || MarginSteps.isDue(c, contract, ask.step()));
+  }
+
+  /** The limit may have been raised, or a month have matured, while a margin step has waited. */
+  private static boolean approveIfNowDue(ContractContext c, ContractState contract, Ask ask) {
+    if (!MarginSteps.isNobodysTrade(c, contract, ask.step())) {
+      return false;
+    }
+    try {
+      tryOut(c, contract, ask.step());
+    } catch (Refused _) {
+      return false; // It is dropped as outdated, or waits for a thaw.
+    }
+    boolean due = isDue(c, contract, ask);
+    if (due) {
+      decide(c, contract, new Command.Decide(contract.address, ask.step().id(), true));
+    }
+    return due;
   }
 
   private static boolean endIfDearer(ContractContext c, ContractState contract, Ask ask) {
@@ -487,6 +517,7 @@ final class ContractAsks {
     AskBases.requireUnused(c, contract, step.id());
     AskBases.requireCurrent(!AskBases.isStale(contract, asked));
     tryOut(c, contract, step);
+    MarginSteps.requireDueIfRoutine(c, contract, step);
     boolean free = !needsApproval(contract, step);
     if (!free) {
       c.askLimits.admit(c, contract);
@@ -497,7 +528,7 @@ final class ContractAsks {
     }
     Ask ask = asked.at(Ask.Stage.WAITING);
     contract.asks.put(ask);
-    boolean due = DueOperations.isDue(c, contract, step) || MarginSteps.isDue(c, contract, step);
+    boolean due = isDue(c, contract, ask);
     boolean granted =
         free || due || (!References.isSpokenFor(c, contract) && Trust.approve(c, contract, step));
     if (!due) {

@@ -242,7 +242,6 @@ final class ContractCommands {
     Portfolios.checkLimit(c, contract, set.limit(), deals.limit());
     c.proposals.admit(Proposal.UNWEIGHED);
     contract.margining.setLimit(set.limit());
-    MarginSteps.onLimit(c, contract);
     return new Reply.Done(contract.address, c.height(), null);
   }
 

@@ -264,6 +264,15 @@ final class ContractMoves {
     }
   }
 
+  /**
+   * Whether the second end could have one such move follow another with no person's word at the
+   * first, and leave each unfinished. None begins while a spare lease holds the first end's stake.
+   */
+  private static boolean mayComeAgainAndAgain(ContractContext c, ContractState contract, Ask move) {
+    return MarginSteps.mayBeUnbidden(c, contract, move.step())
+        || (move.step().by() == Side.SECOND && !ContractAsks.isMoreThanAnyPath(contract, move));
+  }
+
   private static void attempt(
       ContractContext c, ContractState contract, Ask move, @Nullable LeaseFacts failed) {
     boolean chosen = !move.route().via().isEmpty();
@@ -275,9 +284,8 @@ final class ContractMoves {
           failed == null || failed.reason().isEmpty() ? "the lease did not arm" : failed.reason());
     }
     Refusal.OVERLOADED.unless(
-        move.step().by() == Side.FIRST
-            || contract.routing.attempts() > 0
-            || ContractAsks.isMoreThanAnyPath(contract, move)
+        contract.routing.attempts() > 0
+            || !mayComeAgainAndAgain(c, contract, move)
             || SpareStakes.count(c, contract) == 0,
         "an earlier lease of this contract has not ended yet");
     Consents.require(c, contract, move.step());

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Objects;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Ask;
-import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.command.Step;
@@ -16,6 +15,7 @@ import org.keelrow.protocol.party.core.Requests;
 import org.keelrow.protocol.party.seam.LeaseFacts;
 import org.keelrow.protocol.rules.Margin;
 import org.keelrow.protocol.rules.MarginRules;
+import org.keelrow.protocol.rules.MarginRules.Footing;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
 
@@ -28,7 +28,8 @@ final class MarginSteps {
   private static final int TAG = 0x6d61726e;
 
   /**
-   * So that the other end has seen the curve count too. It is also the first pause after a failure.
+   * How long a step has been due when it is asked for, so that the other end finds it due too. It
+   * is also the first pause after a failure.
    */
   private static final int LAG = 2;
 
@@ -43,7 +44,7 @@ final class MarginSteps {
     }
     dropOutdated(c, contract);
 
-    List<Blob> orders = dueOrders(c, contract, rules);
+    List<Blob> orders = dueOrders(c, contract, rules, c.height());
     if (orders.isEmpty()) {
       contract.margining.startAfresh();
       return;
@@ -67,7 +68,11 @@ final class MarginSteps {
         && contract.versions.pending().isEmpty()
         && c.backing(contract) != null
         && ContractAsks.hasRoom(contract, Side.FIRST)) {
-      ask(c, contract, rules, margin.call() == null ? inTurn(contract, orders) : orders);
+      List<Blob> ripe = new ArrayList<>(margin.call() == null ? inTurn(contract, orders) : orders);
+      if (ripe.retainAll(dueOrders(c, contract, rules, c.height() - LAG))) {
+        contract.wakeBy(c.height() + 1);
+      }
+      ask(c, contract, rules, ripe);
     }
   }
 
@@ -81,13 +86,25 @@ final class MarginSteps {
     return isOwn(step) && isNobodysTrade(c, contract, step);
   }
 
+  /** Whether the first end may come to begin it with no word from its owner. */
+  static boolean mayBeUnbidden(ContractContext c, ContractState contract, Step step) {
+    return (step.by() == Side.SECOND || isOwn(step)) && isNobodysTrade(c, contract, step);
+  }
+
+  /**
+   * Refuses what the other end's node has asked for by itself, unless it is due here too. Nobody
+   * has ordered it, so no person is asked, and that node tries again after a pause.
+   */
+  static void requireDueIfRoutine(ContractContext c, ContractState contract, Step step) {
+    Refusal.STALE.unless(
+        !isRoutine(c, contract, step) || isAmongTheDue(c, contract, step), "it is not due");
+  }
+
   /** Whether to approve the other end's step with no person. It must have been tried out. */
   static boolean isDue(ContractContext c, ContractState contract, Step step) {
     if (!(Portfolios.rulesOf(c, contract) instanceof MarginRules rules)
-        || !contract.isLive()
-        || !hasAnOperation(step)
         || c.height() < contract.margining.notBefore()
-        || !dueOrders(c, contract, rules).contains(rules.orderOf(step.operation()))) {
+        || !isAmongTheDue(c, contract, step)) {
       return false;
     }
     try {
@@ -96,19 +113,6 @@ final class MarginSteps {
     } catch (Refused refused) {
       contract.margining.block(refused.detail());
       return false;
-    }
-  }
-
-  /** A higher limit lets through what only the limit held back. */
-  static void onLimit(ContractContext c, ContractState contract) {
-    for (Ask ask : contract.asks.all()) {
-      if (ask.step().by() != contract.side
-          && ask.stage() == Ask.Stage.WAITING
-          && !AskBases.isStale(contract, ask)
-          && isDue(c, contract, ask.step())) {
-        ContractAsks.decide(
-            c, contract, new Command.Decide(contract.address, ask.step().id(), true));
-      }
     }
   }
 
@@ -190,16 +194,29 @@ final class MarginSteps {
         "the margin step would take this end's whole stake, so it needs its owner's word");
   }
 
+  private static boolean isAmongTheDue(ContractContext c, ContractState contract, Step step) {
+    return Portfolios.rulesOf(c, contract) instanceof MarginRules rules
+        && contract.isLive()
+        && hasAnOperation(step)
+        && dueOrders(c, contract, rules, c.height()).contains(rules.orderOf(step.operation()));
+  }
+
   /** Only the first end pays the hubs, so the second lets it choose to go back to them. */
   private static List<Blob> dueOrders(
-      ContractContext c, ContractState contract, MarginRules rules) {
+      ContractContext c, ContractState contract, MarginRules rules, long height) {
+    Blob params = contract.terms.params();
+    Blob state = contract.versions.held().state();
     LeaseFacts backing = contract.side == Side.FIRST ? c.backing(contract) : null;
-    return rules.dueOrders(
-        contract.terms.params(),
-        contract.versions.held().state(),
-        c.directory.fixings(),
-        c.height(),
-        backing == null || !backing.isHandedOff());
+    Footing footing =
+        backing != null && backing.isHandedOff() ? Footing.HANDED_OFF : Footing.ON_HUBS;
+    List<Blob> orders = rules.dueOrders(params, state, c.directory.fixings(), height, footing);
+    // A waiver is read from the store, so only when it could hold something back.
+    return !orders.isEmpty()
+            && rules.margin(params, state, c.directory.fixings(), height).curve()
+                == rules.since(state)
+            && Portfolios.isWaivedAt(c, contract, rules.since(state))
+        ? rules.dueOrders(params, state, c.directory.fixings(), height, Footing.WAIVED)
+        : orders;
   }
 
   /** An ask is good for one curve and one lease, so none is left to arm a lease in vain. */
@@ -218,7 +235,7 @@ final class MarginSteps {
     }
   }
 
-  private static boolean isNobodysTrade(ContractContext c, ContractState contract, Step step) {
+  static boolean isNobodysTrade(ContractContext c, ContractState contract, Step step) {
     return Portfolios.isOne(c, contract)
         && hasAnOperation(step)
         && Objects.requireNonNullElse(Portfolios.tradeId(c, contract, step), "").isEmpty();

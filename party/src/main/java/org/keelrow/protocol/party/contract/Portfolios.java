@@ -77,9 +77,7 @@ final class Portfolios {
         step.kind() != Step.Kind.MOVE || needsAMove(rules, params, before, after),
         "it needs no new lease");
     Refusal.WRONG_STATE.unless(
-        !(keyOfTrade(c, contract, step) instanceof Long key
-            && c.requests.recall(key) instanceof Long version
-            && !contract.thaws.undid(version)),
+        !(keyOfTrade(c, contract, step) instanceof Long key && stands(c, contract, key)),
         "the portfolio has a trade with this id");
   }
 
@@ -129,10 +127,22 @@ final class Portfolios {
     if (keyOfTrade(c, contract, step) instanceof Long key) {
       c.requests.note(key, version);
     }
+    if (step.kind() != Step.Kind.SETTLE
+        && step.operation().size() > 0
+        && rulesOf(c, contract) instanceof MarginRules rules
+        && rules.waivedAt(step.operation()) instanceof Long curve
+        && !isWaivedAt(c, contract, curve)) {
+      c.requests.note(keyOfWaiver(contract, curve), version);
+    }
     if (!step.isPathOnly()) {
       contract.margining.startAfresh();
       MarginEvents.onNewState(contract);
     }
+  }
+
+  /** Whether the ends have signed a waiver at the curve with this seal. */
+  static boolean isWaivedAt(ContractContext c, ContractState contract, long curve) {
+    return stands(c, contract, keyOfWaiver(contract, curve));
   }
 
   /** The id of a step's trade, which may be empty. Null if it has no trade. */
@@ -166,6 +176,15 @@ final class Portfolios {
   private static boolean needsAMove(MarginRules rules, Blob params, Blob before, Blob after) {
     return PayingMoves.between(rules, before, after) != null
         || !rules.stakes(params, before).equals(rules.stakes(params, after));
+  }
+
+  /** Whether {@link #onStep} has noted this, in a version that no freeze has left out. */
+  private static boolean stands(ContractContext c, ContractState contract, long key) {
+    return c.requests.recall(key) instanceof Long version && !contract.thaws.undid(version);
+  }
+
+  private static long keyOfWaiver(ContractState contract, long curve) {
+    return Requests.idOf("waiver", out -> out.put(contract.address).count(curve));
   }
 
   private static @Nullable Long keyOfTrade(ContractContext c, ContractState contract, Step step) {

@@ -51,7 +51,7 @@ final class Resizes {
       resize.restart(Resize.Need.NONE);
     } else if (c.height() < resize.notBefore()) {
       contract.wakeBy(resize.notBefore());
-    } else if (!ContractMoves.moveUnprompted(c, contract)) {
+    } else if (SpareStakes.count(c, contract) > 0 || !ContractMoves.moveUnprompted(c, contract)) {
       contract.wakeBy(c.height() + c.margins.window());
     }
   }

@@ -60,10 +60,11 @@
  * <p>An owner gives an <i>order</i>, and its node completes that into an operation at the latest
  * curve that counts. The other node works the same order out again, and signs nothing else.
  *
- * <p>The first end's node asks for the steps that need no person two blocks after a curve counts,
- * and between curves once nothing has been asked for ten minutes. One that fails is tried again
- * after a pause, which doubles up to ten minutes. If a call is open or the state's curve is a week
- * old and no end is short, it signs the same book at the latest curve, which needs no hub. A
- * handed-off portfolio goes back to hubs only for a call or on its owner's word.
+ * <p>The first end's node asks for the steps that need no person once they have been due for two
+ * blocks, and between curves once nothing has been asked for ten minutes. One that fails is tried
+ * again after a pause, which doubles up to ten minutes. If a call is open or the state's curve is a
+ * week old and no end is short, it signs the same book at the latest curve, which needs no hub. The
+ * other node refuses such an ask if it does not find it due. A waiver is not in the state, so each
+ * end notes its curve beside the ids of the trades.
  */
 package org.keelrow.protocol.party.contract;
