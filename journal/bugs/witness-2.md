@@ -6,7 +6,7 @@
 
 **The cause.** An approval was used up in the batch that took its request. But a payment only joins a queue in memory until the other end answers. A payment that had passed alone was likewise weighed against its own count.
 
-**The fix.** A payment's proposal stays, as approved, until the payment has ended. It can no longer be rejected, and its expiry does not fail the payment, which may be signed. A lost try's count is left out when
+**The fix.** A payment's proposal stays, as approved, until [the payment is signed](retrier-1.md). While it waits for that it cannot be rejected, and its expiry does not fail it. A lost try's count is left out when
 its repeat is weighed, and the two count once. The node itself starts an approved request again, after a restart or a refusal for overload, so nobody need repeat it.
 
 **The tests** are `ProposalsTest.aPaymentThatARestartLosesIsNeitherCountedNorApprovedTwice` and `aPaymentThatIsUnderWayCannotBeRejected`.

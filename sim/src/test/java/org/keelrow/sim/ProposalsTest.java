@@ -1,5 +1,6 @@
 package org.keelrow.sim;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.sim.Scene.ALICE;
 import static org.keelrow.sim.Scene.BOB;
@@ -22,6 +23,7 @@ import org.keelrow.protocol.command.Proposal;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.party.contract.StepCost;
+import org.keelrow.protocol.message.ContractMessage;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.rules.BalancePayment;
@@ -146,6 +148,39 @@ class ProposalsTest {
     world.host(BOB).start();
     assertThat(world.runUntil(Scene.LEASE, () -> waiting().isEmpty())).isTrue();
     assertThat(scene.gain(BOB, contract)).isEqualTo(-ALONE - 1);
+  }
+
+  /** Release 0.9.0 takes any saved proposal for one that it may still fail. */
+  @Test
+  void noProposalIsSavedBesideASignedPayment() {
+    Hash contract = open();
+    Command payment = payment(contract, ALONE + 1);
+    run("clerk", "rent", payment, 1);
+    decide(waiting().getFirst(), true);
+    world.wires.gates.add(letter -> !(letter.message() instanceof ContractMessage.Propose));
+    send("clerk", "rent", payment, 1);
+    world.run(2);
+
+    assertThat(requireNonNull(world.host(ALICE).views().contract(contract)).pending()).isTrue();
+    assertThat(waiting()).isEmpty();
+    scene.restart(ALICE);
+    world.wires.gates.removeLast();
+    world.run(Scene.WINDOW);
+    assertThat(run("clerk", "rent", payment, 1)).isInstanceOf(Reply.Done.class);
+    assertThat(scene.gain(BOB, contract)).isEqualTo(-ALONE - 1);
+  }
+
+  @Test
+  void aPaymentThatARestartHasLostCanBeRejected() {
+    Hash contract = openAndLeaveAPaymentUnsigned(ALONE + 1);
+    scene.restart(ALICE);
+    world.host(BOB).start();
+    world.run(Scene.WINDOW);
+
+    assertThat(decide(waiting().getFirst(), false)).isInstanceOf(Reply.Done.class);
+
+    assertRefused(run("clerk", "rent", payment(contract, ALONE + 1), 1), Refusal.REJECTED);
+    assertThat(scene.gain(BOB, contract)).isZero();
   }
 
   @Test

@@ -300,8 +300,35 @@ class SecondApprovalOnNetworkTest extends ApiOnNetworkTestBase {
     } finally {
       start("bob");
     }
-    OneJvmNetwork.await("the payment, with no repeat", () -> proposals().isEmpty());
-    assertThat(contract("alice", id).getState().getBalance()).isEqualTo(-700);
+    OneJvmNetwork.await(
+        "the payment, with no repeat", () -> contract("alice", id).getState().getBalance() == -700);
+    assertThat(proposals()).isEmpty();
+  }
+
+  @Test
+  void aRepeatOfARevokedApproversRequestIsNoApprovalInTheTrail() throws Exception {
+    AccessToken cy = admin("cy");
+    done(
+        "alice",
+        "set_policy { second_approval { above: 0 approvers: ['%s', '%s', '%s'] } }",
+        ann.getId(),
+        ben.getId(),
+        cy.getId());
+    assertThatThrownBy(() -> admin("wanted")).hasMessageContaining("NEEDS_APPROVAL");
+    WaitingProposal shown = proposals().getFirst();
+    Request approval = decision(shown, true);
+    assertThat(finish(cy, approval).getOutcome()).isEqualTo(Outcome.DONE);
+    revoke(cy);
+
+    finish(clerk, approval);
+
+    assertThat(
+            calls("alice")
+                .listAudit(AuditQuery.newBuilder().setPageSize(1000).build())
+                .getEntriesList())
+        .filteredOn(entry -> entry.getDetail().contains("proposal " + shown.getId() + " of"))
+        .map(entry -> entry.getToken())
+        .containsExactly(cy.getId());
   }
 
   @Test

@@ -187,7 +187,7 @@ public final class Countersigning implements AutoCloseable {
       Commands.Accepted decision, Proposal proposal, Reply.Done done, Consumer<Reply> callback) {
     boolean approves = decision.request().getCountersign().getApprove();
     // A repeat is done too, under any token, and so is the approval of what is approved.
-    if (!approves || !proposal.isApproved()) {
+    if (!approves || (!proposal.isApproved() && isNowApprovedBy(decision, proposal))) {
       record(decision, proposal);
     }
     if (!approves || !canStart(proposal)) {
@@ -202,6 +202,15 @@ public final class Countersigning implements AutoCloseable {
                 Math.min(LONGEST_WAIT_MS, decision.waitMs() / 2),
                 TimeUnit.MILLISECONDS)
             .thenAccept(started -> callback.accept(done.having(started)));
+  }
+
+  /** As it is saved, with any approver that has ended. One that is gone has been taken. */
+  private boolean isNowApprovedBy(Commands.Accepted decision, Proposal proposal) {
+    List<Proposal> saved = new ArrayList<>();
+    new Notes(access.host(), decision.account()).proposals(saved::add);
+    return saved.stream()
+        .filter(one -> one.code().equals(proposal.code()))
+        .allMatch(one -> one.approver().equals(decision.caller().token().getId()));
   }
 
   private void record(Commands.Accepted decision, Proposal proposal) {

@@ -175,6 +175,11 @@ final class ContractVersions {
         c.outbox.send(contract.peer(), new ContractMessage.Draft(version, steps), true);
       }
       contract.inFlight.heldProposalIn = c.batches.current();
+      for (Step step : steps) {
+        if (step.by() == contract.side) {
+          c.proposals.onSigned(step.id());
+        }
+      }
       send(c, contract, versions.propose(c, contract, version, steps));
 
     } else if (!contract.inFlight.queue.isEmpty() && !awaitsALease) {

@@ -1,8 +1,10 @@
 package org.keelrow.protocol.party.core;
 
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -29,7 +31,8 @@ import org.keelrow.protocol.store.Write;
  * Holds back what the policy's guard wants a second token for. A request is weighed at the moment
  * that the party would take it, so a repeat is never weighed and no other try escapes. Its approval
  * is used up in the batch that saves it. A payment is saved only once it is signed, so its approval
- * stays until it has ended. See journal/custody.md.
+ * stays until then. A saved proposal therefore never stands for anything that is signed. See
+ * journal/custody.md.
  */
 public final class Proposals {
   private static final int MOST = 48;
@@ -58,6 +61,10 @@ public final class Proposals {
 
   private final MachineContext c;
   private final Map<Long, Proposal> byRequest = new TreeMap<>();
+
+  /** The approved payments that wait in memory to be signed. */
+  private final Set<Long> queued = new HashSet<>();
+
   private @Nullable Try current;
 
   /** The context is used only later. */
@@ -107,6 +114,13 @@ public final class Proposals {
     if (byRequest.containsKey(id)
         && c.requests.table.get(id) instanceof RequestState request
         && !request.isPending()) {
+      drop(id);
+    }
+  }
+
+  /** The batch that saves this end's signature of a step uses up its approval. */
+  public void onSigned(long id) {
+    if (queued.contains(id)) {
       drop(id);
     }
   }
@@ -172,7 +186,9 @@ public final class Proposals {
     } else if (same && known.isApproved()) {
       now.onTaken =
           () -> {
-            if (!now.isUnsaved) {
+            if (now.isUnsaved) {
+              queued.add(request);
+            } else {
               drop(request);
             }
           };
@@ -254,19 +270,18 @@ public final class Proposals {
   private void failAll(Predicate<Proposal> which, Refusal code, String why) {
     for (Proposal one : List.copyOf(byRequest.values())) {
       if (which.test(one)) {
+        boolean hasStarted = hasStarted(one);
         drop(one.request());
-        if (!hasStarted(one)) {
+        if (!hasStarted) {
           c.requests.resolve(one.request(), new Reply.Failed(code, why));
         }
       }
     }
   }
 
-  /** Its payment may be signed, so only its contract can tell how it ends. */
+  /** Its contract has the payment, so only that can tell how it ends. */
   private boolean hasStarted(Proposal proposal) {
-    return proposal.isApproved()
-        && c.requests.table.get(proposal.request()) instanceof RequestState request
-        && (request.mayHaveWork() || request.done() != null);
+    return queued.contains(proposal.request());
   }
 
   private Proposal save(Proposal proposal) {
@@ -278,6 +293,7 @@ public final class Proposals {
 
   private void drop(long request) {
     byRequest.remove(request);
+    queued.remove(request);
     c.outbox.write(new Write(keyOf(request), null));
   }
 

@@ -211,10 +211,6 @@ public final class RequestState extends Stored {
     return opens == null || opens == contract.w0();
   }
 
-  boolean mayHaveWork() {
-    return isPending() && idleSince == null;
-  }
-
   boolean isMark(long digest) {
     return command == digest || command == SOME_MARK;
   }
