@@ -4,10 +4,17 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 
 ## Bugs of 0.9.0, and of the fixes to it
 
+- [brink-1](brink-1.md): A day of busy trading makes a node refuse its counterparty's margin steps.
 - [brink-2](brink-2.md): Marks that waited for a sleeping counterparty silenced every stream of their token.
+- [brink-3](brink-3.md): A stranger's stuck leases keep out a large margin step.
 - [brink-4](brink-4.md): One sleeping counterparty locked out every desk of a node.
 - [brink-5](brink-5.md): Repeats of over 10,000 pending requests filled their token's audit trail.
+- [brink-6](brink-6.md): One GetBook can kill a node with a long history.
+- [brink-7](brink-7.md): A burst of settlements through a slow hub sends half of their leases to the ledger.
+- [brink-8](brink-8.md): Sixteen waiting trades keep the margin step from being asked.
+- [chaser-1](chaser-1.md): One unfinished request keeps a machine's /ready from answering.
 - [chaser-2](chaser-2.md): The Python client sent its token in clear through the environment's proxy.
+- [chaser-3](chaser-3.md): Behind nginx, pending payments hold up a Python program's other calls.
 - [chaser-4](chaser-4.md): A replaced operator's token worked again after a takeover.
 - [chaser-5](chaser-5.md): After `recover` on a node that never ran, an old folder began a second log.
 - [chaser-6](chaser-6.md): A `recover` whose start hung undid what its standby confirmed later.
@@ -18,6 +25,9 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [chaser-11](chaser-11.md): A token was changed with no second approval while its party's key was missing.
 - [chaser-12](chaser-12.md): A treasury paid a reference twice over a gap in its history.
 - [chaser-13](chaser-13.md): A mark that was done was `FAILED` when a read-only token repeated it.
+- [chaser-14](chaser-14.md): Revoked tokens' proposals keep their places.
+- [chaser-15](chaser-15.md): A signed step stays undecided if its node goes off just after three keepers are replaced.
+- [chaser-17](chaser-17.md): The runbook's copy of a replica's data can stop the ledger.
 - [chaser-18](chaser-18.md): An ask that was refused as overload began its lifetime again.
 - [chaser-19](chaser-19.md): A curve that was dated tomorrow was taken, and shut out today's.
 - [chaser-20](chaser-20.md): Another index's curve closed a portfolio out at known prices.
@@ -25,20 +35,34 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [delta-2](delta-2.md): One flipped bit and a switchover spoilt a node, its standby and all four keepers.
 - [delta-3](delta-3.md): One flipped bit in `data/edition` kept a process down.
 - [delta-4](delta-4.md): A standby whose disk ended no sync said that it was ready.
+- [gadfly-1](gadfly-1.md): One lying keeper keeps a standby from taking over.
+- [gadfly-2](gadfly-2.md): One lying keeper turns a restart of a node with a standby into an outage.
+- [gadfly-3](gadfly-3.md): A portfolio's second end tied up five stakes of the first end's.
+- [gadfly-4](gadfly-4.md): A portfolio's second end chose the first end's hubs.
+- [gadfly-5](gadfly-5.md): A second end that was a block behind took the freeing of a month for a trade.
+- [gadfly-6](gadfly-6.md): One member can fill the heaps of all its keepers.
 - [known9-10](known9-10.md): A report of a day before the upgrade to 0.9.0 could be wrong.
+- [known9-11](known9-11.md): `portfolio open` stated twice the move that can bring a call.
 - [known9-16](known9-16.md): An approver was told `DONE` for a settlement that had expired.
 - [known9-18](known9-18.md): A slow switchover reported failure, and `status` misread its census.
 - [logbook-1](logbook-1.md): A revoked approver's word still made a token.
 - [logbook-2](logbook-2.md): After 50,000 small payments every cent needed a second approval.
+- [logbook-3](logbook-3.md): With a standby's address, an async call from a callback stops the Java client.
+- [logbook-4](logbook-4.md): With a standby's address, a call from a future's callback stops the Python client.
+- [margin-1](margin-1.md): A waiver lasted ten minutes.
 - [margin-2](margin-2.md): A quarter gave other prices once its first month was over.
 - [margin-3](margin-3.md): A curve that was corrected in time still moved cash.
 - [margin-4](margin-4.md): A month that curves left out drew no margin.
+- [margin-5](margin-5.md): After a hand-off margin steps stopped, and the move that brings a call was misstated.
 - [margin-6](margin-6.md): A slip in a month's first curve settled a forward past trust's limit.
 - [margin-7](margin-7.md): A small slip in any curve went uncounted by trust.
 - [news-1](news-1.md): `portfolio settle` gave away a sealed curve's gain.
+- [news-2](news-2.md): A stalled reader of the logs stops the supervisor.
+- [news-3](news-3.md): A CallFailed in a worker process hangs a Python program.
 - [news-4](news-4.md): A treasury paid two spellings of one reference.
 - [news-5](news-5.md): With `--index`, a curve was sealed without its bad rows.
 - [news-6](news-6.md): A period of `11/01/2027` was November, whatever `--date-order` said.
+- [news-7](news-7.md): A forked worker hangs if its parent has a Python client open.
 - [news-8](news-8.md): The new command line said that a running node of 0.8.0 could not be reached.
 - [office-1](office-1.md): `post-curve --index` dropped rows, or posted another column.
 - [office-2](office-2.md): A blotter's quarter opened as one month.
@@ -58,6 +82,9 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [prober-1](prober-1.md): A standby that waited for its operator's token stopped the command line.
 - [prober-2](prober-2.md): A treasury forgot a payment that it had reported as paid.
 - [prober-3](prober-3.md): A treasury paid twice for references that looked the same.
+- [retrier-1](retrier-1.md): After going back to 0.9.0, a signed payment was FAILED and then paid.
+- [retrier-2](retrier-2.md): The audit trail named whoever repeated a revoked approver's request.
+- [retrier-3](retrier-3.md): A payment that a restart had lost could not be rejected.
 - [screen-1](screen-1.md): The desk did not show a margin call.
 - [screen-2](screen-2.md): An approver was told "done" of a payment that failed.
 - [screen-3](screen-3.md): Only four of six curves were drawn.
@@ -72,6 +99,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [screen-12](screen-12.md): Outcomes that came together could not be read.
 - [sly-1](sly-1.md): One claim blinded all of a sleeper's keepers.
 - [sly-2](sly-2.md): One lying keeper crashed a node that had lost its disk.
+- [sly-3](sly-3.md): A hub that keeps a trader's mail old can withhold its payout.
 - [spare-behind](spare-behind.md): A spare keeper could not keep up with a busy node.
 - [steward-1](steward-1.md): `backup` and its rehearsal passed a file that lacked a party's key.
 - [steward-3](steward-3.md): A crash dropped up to a minute of payments from the audit trail.
@@ -85,12 +113,15 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [warden-5](warden-5.md): `replan` left a returned keeper with a node's old identity.
 - [warden-6](warden-6.md): `replan` let a standby give its leaked identity to a keeper.
 - [wire-1](wire-1.md): A repeat that the API found invalid was told `FAILED`, though its payment was made.
+- [wire-2](wire-2.md): The command line waits out a frozen copy.
+- [wire-3](wire-3.md): Behind nginx, the Java client cuts its own streams after 1,000 calls.
 - [wire-4](wire-4.md): Pending payments were `FAILED` when their token was revoked.
 - [wire-5](wire-5.md): A restored node called a good token revoked.
 - [wire-6](wire-6.md): One token paid the day's amount again and again, with no approver.
 - [wire-7](wire-7.md): A trading token got its daily limit back after each open.
 - [wire-8](wire-8.md): The Python client took a proxy's own 404 for the node's refusal.
 - [wire-9](wire-9.md): A client with short waits never heard an outcome from a busy node.
+- [wire-10](wire-10.md): The shell example takes a lost connection for a failure.
 - [witness-1](witness-1.md): The audit trail named tokens as approvers that had only repeated an approval.
 - [witness-2](witness-2.md): A restart used up the approval of a payment that it lost.
 - [witness-3](witness-3.md): At a switchover, a token was listed as having used none of its limit.

@@ -68,7 +68,7 @@ async function headline(party, contract) {
 }
 
 const valuedBy = ({ state, phase, outcome, at_curve: atCurve }) =>
-  atCurve ? 'at the curve'
+  atCurve ? (atCurve.date ? 'at the curve' : 'by the fixings')
   : state.settled ? 'as settled'
   : phase === 'ENDED' ? (!outcome ? 'as paid' : outcome.by_index ? 'as paid at maturity' : 'as settled')
   : state.forward.months.some((each) => each.outcome) ? 'at the marks, and ended months by the index'
@@ -87,7 +87,7 @@ function figures(contract, { unit }) {
     ].filter(Boolean));
   }
   return tiles(
-    contract.at_curve ? ['Worth', price(contract.at_curve.price, unit), `a ${unitOf(unit)}, by the curve of ${contract.at_curve.date}`]
+    contract.at_curve ? ['Worth', price(contract.at_curve.price, unit), `a ${unitOf(unit)}, by the ${contract.at_curve.date ? `curve of ${contract.at_curve.date}` : 'fixings'}`]
     : ['Mark', price(now.mark, unit), `a ${unitOf(unit)}, in version ${count(contract.state.version)}`],
     value,
     ['Your collateral', dollars(now.own), `runs out ${runsOut(caps.own, unit)}`],

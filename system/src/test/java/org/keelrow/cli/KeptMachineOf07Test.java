@@ -94,7 +94,8 @@ class KeptMachineOf07Test extends KeptStepsTestBase {
     long height = ledger.height().get();
 
     assertThat(keelrow("replica upgrade").failed(1))
-        .contains("were not changed", "serve yet (newcomer)", "could take their money", "--leave-behind");
+        .contains(
+            "were not changed", "serve yet (newcomer)", "could take their money", "--leave-behind");
 
     assertThat(ledger.census().get().inForce()).isEqualTo(edition).isLessThan(Census.OLDEST_SERVED);
     assertThat(ledger.height().get()).as("no window runs meanwhile").isEqualTo(height);

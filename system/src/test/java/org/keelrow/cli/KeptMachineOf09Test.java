@@ -84,14 +84,14 @@ class KeptMachineOf09Test extends KeptStepsTestBase {
     assertThat(keelrow("replica upgrade --leave-behind").done()).contains("edition 6");
     by("ann", pay).done();
     assertThat(paymentsFromTheFirm()).containsExactly("900.00", "200.00", "300.00");
-    assertThat(keelrow("contract show LIVE --as trader-1").done()).contains("$25.30");
+    assertThat(keelrow("contract show LIVE --json --as trader-1").done()).contains(markOf(2530));
     contractsAndPotsPay();
     theLedgerVerifiesFromItsGenesis();
   }
 
   private void whatWasUnderWayEnds() throws Exception {
     keelrow(MARK).done();
-    assertThat(keelrow("contract show PROPOSED --as hub-0").done()).contains("$25.05");
+    assertThat(keelrow("contract show PROPOSED --json --as hub-0").done()).contains(markOf(2505));
     awaitOutput("contract list --phase ended --as trader-0", 0, "NOTICED");
     await(
         "the margin",

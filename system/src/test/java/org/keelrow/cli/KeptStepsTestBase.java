@@ -43,7 +43,7 @@ abstract class KeptStepsTestBase extends KeptMachineTestBase {
     assertThat(keelrow("policy --as hub-1").done())
         .contains("up to $30,000,000.00", "up to $150,000.00")
         .containsPattern("trader-3 .*20,000,000.00");
-    assertThat(withToken("trading.token").done()).contains("$25.00");
+    assertThat(withToken("trading.token").done()).contains(markOf(2500));
     assertThat(withToken("revoked.token").failed(1)).contains("UNAUTHENTICATED");
   }
 
@@ -99,8 +99,13 @@ abstract class KeptStepsTestBase extends KeptMachineTestBase {
 
   private Outcome withToken(String file) {
     return Outcome.of(
-        "contract show LIVE --node %s --token-file %s"
+        "contract show LIVE --json --node %s --token-file %s"
             .formatted(home("traders-0").api().uri(), folder.resolve(file)));
+  }
+
+  /** In JSON, since the text gives a forward's worth in place of its mark once there are curves. */
+  static String markOf(int centsATonne) {
+    return "\"mark\":\"%d\"".formatted(centsATonne * 1000);
   }
 
   Home home(String name) {
