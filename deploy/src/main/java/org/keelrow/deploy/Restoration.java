@@ -50,9 +50,10 @@ public record Restoration(Backup backup) {
       int oldPort = made.config().listen().port();
       adapt(draft.site(), made, listen);
       avoid(TakenPorts.on(site), made, made.config().listen().port() - oldPort);
-      if (writeLogId(made)) {
-        new RestoredKeepers(made.configFile()).follow(made.config(), backup.logKeys(made));
-      }
+      long epoch =
+          writeLogId(made)
+              ? new RestoredKeepers(made.configFile()).follow(made.config(), backup.logKeys(made))
+              : 0;
       backup
           .rules()
           .forEach(
@@ -62,7 +63,7 @@ public record Restoration(Backup backup) {
                 }
               });
       NodeData data = new NodeData(made.data());
-      data.noteRestored();
+      data.noteRestored(epoch);
       Tokens.renewOperator(made.config().nodeSettings().tokens());
       if (made.config().standby() != null) {
         data.notePaired();

@@ -90,12 +90,20 @@ public final class NodeMain implements AutoCloseable {
               node.start();
               return node;
             });
-    Thread.ofPlatform().name("start").daemon().start(started);
+    Thread starter = Thread.ofPlatform().name("start").daemon().unstarted(started);
+    // A restored copy must not stop one that works, and then find a port taken.
+    boolean bindsFirst = new NodeData(booted.data()).wasRestored();
+    if (!bindsFirst) {
+      starter.start();
+    }
     portIsFree.get();
     ApiServer api = ApiServer.start(node);
     Monitor monitor =
         Monitor.start(
             node.config(), node.problems(), _ -> {}, node.permissions()::hear, node::standing);
+    if (bindsFirst) {
+      starter.start();
+    }
     try {
       started.get();
     } catch (ExecutionException e) {

@@ -279,9 +279,7 @@ public final class Node implements Host, AutoCloseable {
             standbyView::isFresh,
             history::couldLead,
             new StandbyFitness(this, cache, Set.copyOf(signers.keySet())),
-            config.standby() == null
-                ? _ -> data.wasRestored()
-                : new Relief(data, cache, peers)::isDue,
+            config.standby() == null ? data.toReplace() : new Relief(data, cache, peers)::isDue,
             () -> new Preload(network.params(), cache, forParties, invitations),
             System::nanoTime);
     this.givingWay = new GivingWay(this, saver, peers, tenure.backoff(), checkup::isUnfit);
@@ -345,7 +343,10 @@ public final class Node implements Host, AutoCloseable {
     data.forgetFenced();
     history.follow();
 
-    if (standingBy.isPaired()) {
+    // A restored copy shows that it could work, as a standby does, before it replaces one that
+    // does.
+    boolean standsBy = standingBy.isPaired() || data.wasRestored();
+    if (standsBy) {
       standbyView.start(ledger, followed);
       listen();
     }
@@ -367,7 +368,7 @@ public final class Node implements Host, AutoCloseable {
     tickLater(0);
     peers.everySecond(givingWay::turn);
     peers.everySecond(pairing::turn);
-    if (standingBy.isPaired() && !standbyView.isCurrent()) {
+    if (standsBy && !standbyView.isCurrent()) {
       // Its replica may have been lost with the other copy. A longer wait would look like silence.
       ledger.useQuickestReplica().completeOnTimeout(null, 1, TimeUnit.SECONDS).get();
     }
@@ -380,7 +381,7 @@ public final class Node implements Host, AutoCloseable {
       return;
     }
     peers.serve();
-    if (!standingBy.isPaired()) {
+    if (!standsBy) {
       listen();
     }
     checkup.start(store);

@@ -1,5 +1,9 @@
 package org.keelrow.node;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -7,8 +11,10 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.client.LastSave;
+import org.keelrow.keeper.client.Start;
 import org.keelrow.keeper.quorum.Membership;
 import org.keelrow.net.DataFolder;
 import org.keelrow.net.Endpoint;
@@ -85,9 +91,27 @@ public record NodeData(Path folder) {
     }
   }
 
-  /** Has the node's next start replace any copy that is at work. */
+  /** Has the node's next start replace a copy that is at work, unless that has started since. */
   public void noteRestored() {
-    PlainFiles.write(restoredFile(), new byte[0]);
+    noteRestored(0);
+  }
+
+  /**
+   * @param knownEpoch that of a copy to replace, whose clock may be ahead of this one's
+   */
+  public void noteRestored(long knownEpoch) {
+    long millis = Math.max(System.currentTimeMillis(), Start.millisOf(knownEpoch));
+    PlainFiles.write(restoredFile(), Long.toString(millis).getBytes(US_ASCII));
+  }
+
+  /** The epochs of the copies that it is to replace. Releases up to 0.9 left the note empty. */
+  LongPredicate toReplace() {
+    if (!wasRestored()) {
+      return _ -> false;
+    }
+    long until =
+        requireNonNullElse(Longs.tryParse(PlainFiles.read(restoredFile())), Long.MAX_VALUE);
+    return epoch -> Start.millisOf(epoch) <= until;
   }
 
   /**
@@ -103,7 +127,7 @@ public record NodeData(Path folder) {
     return Files.exists(pairedFile());
   }
 
-  boolean wasRestored() {
+  public boolean wasRestored() {
     return Files.exists(restoredFile());
   }
 

@@ -1,6 +1,7 @@
 package org.keelrow.node;
 
 import java.time.Duration;
+import java.util.function.LongPredicate;
 import org.keelrow.protocol.store.Store;
 
 /** Whether a copy that does not serve is to replace one that still saves. */
@@ -8,14 +9,14 @@ final class Relief {
   /** If the others were only down, the copy that serves finds them again well within this. */
   private static final long PATIENCE_NANOS = Duration.ofSeconds(10).toNanos();
 
-  private final boolean wasRestored;
+  private final LongPredicate toReplace;
   private final Store records;
   private final Peers peers;
   private long noBetterAtNanos = System.nanoTime();
   private boolean wasBetter;
 
   Relief(NodeData data, Store records, Peers peers) {
-    this.wasRestored = data.wasRestored();
+    this.toReplace = data.toReplace();
     this.records = records;
     this.peers = peers;
   }
@@ -31,6 +32,6 @@ final class Relief {
       noBetterAtNanos = System.nanoTime();
     }
     wasBetter = isBetter;
-    return wasRestored || System.nanoTime() - noBetterAtNanos > PATIENCE_NANOS;
+    return toReplace.test(epoch) || System.nanoTime() - noBetterAtNanos > PATIENCE_NANOS;
   }
 }

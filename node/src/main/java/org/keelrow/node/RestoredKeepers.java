@@ -29,15 +29,18 @@ import org.keelrow.net.Transport;
 public record RestoredKeepers(Path configFile) {
   private static final Duration PAUSE = Duration.ofSeconds(1);
 
-  /** Writes the latest list that can be found, and leaves a note if there may be a later one. */
-  public void follow(ProcessConfig config, List<Identity> logKeys)
+  /**
+   * Writes the latest list that can be found, and leaves a note if there may be a later one.
+   * Returns the latest epoch that it saw.
+   */
+  public long follow(ProcessConfig config, List<Identity> logKeys)
       throws IOException, InterruptedException {
     LatestList found;
     try (var transport = new Transport(Identity.read(config.identity()), config.proxy(), 1)) {
       found = LatestList.find(transport, new LogKey(logKeys, Signatures.ECDSA), config.keepers());
     }
     if (!ProcessConfig.read(configFile).keepers().equals(config.keepers())) {
-      return;
+      return found.epoch();
     }
     List<Endpoint> now =
         KeeperCount.isAllowed(found.keepers()) ? found.keepers() : config.keepers();
@@ -50,6 +53,7 @@ public record RestoredKeepers(Path configFile) {
     if (found.isConfirmed()) {
       Files.delete(noteOf(config));
     }
+    return found.epoch();
   }
 
   /** Returns once the list is confirmed, or its owner has chosen other keepers or has recovered. */

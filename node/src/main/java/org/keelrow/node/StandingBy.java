@@ -177,10 +177,11 @@ final class StandingBy implements FollowedLog.Copy {
     Problem unfit = isWarm && seesLedger() ? fitness.obstacle() : null;
     boolean isFit = isWarm && unfit == null;
     boolean isWanted = isToRelieve.test(standby.latestEpoch());
-    standby.call(isWanted && (!isPaired || (isFit && follower.keepsUp())));
+    standby.prepare(isWanted);
+    standby.call(isWanted && isFit && follower.keepsUp());
     othersEpoch =
         standby.standsBy() ? OptionalLong.of(standby.latestEpoch()) : OptionalLong.empty();
-    if (standby.standsBy()) {
+    if (standby.standsBy() || (isWanted && (standby.isInTouch() || standby.unheard().isEmpty()))) {
       problem = unfit != null ? unfit : describe(follower, isWanted);
     } else if (clock.getAsLong() - complainAt >= 0) {
       complainAt = clock.getAsLong() + LATE_NANOS;

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.api.KeelrowClient;
 import org.keelrow.api.v1.NodeQuery;
 import org.keelrow.api.v1.NodeStatus;
+import org.keelrow.cli.network.Background;
 import org.keelrow.deploy.Condition;
 import org.keelrow.deploy.Folders;
 import org.keelrow.deploy.Home;
@@ -144,6 +145,31 @@ class TwoCopiesTest extends OnOneNodeTestBase {
     } finally {
       Outcome.of("down --dir " + machine.folder()).done();
     }
+  }
+
+  @Test
+  void aRestoredCopyThatCannotBindItsApiStopsNoOther(@TempDir Path spare) throws Exception {
+    Path secret = spare.resolve("passphrase");
+    PrivateFiles.write(secret, "a passphrase for this test");
+    String files = "%s --passphrase-file %s".formatted(spare.resolve("backup"), secret);
+    keelrow("backup " + files).done();
+    Site machine = new Site(spare.resolve("machine"));
+    String there = " --dir " + machine.folder();
+    // Both machines are one host here, so the copy that works has that port.
+    Outcome.of("restore %s --no-start --listen %s".formatted(files, ports.next()) + there).done();
+    Path log = machine.home("alice").log();
+
+    try {
+      var _ = Background.detach(spare.resolve("run.log"), "run", machine.folder().toString());
+      await(
+          "two starts to fail",
+          () -> Files.exists(log) && Files.readString(log).split("cannot listen", -1).length > 2);
+    } finally {
+      Outcome.of("down" + there).done();
+    }
+
+    assertThat(new NodeData(node().data()).wasFenced()).isFalse();
+    save();
   }
 
   @Test

@@ -19,8 +19,9 @@ import org.keelrow.net.Transport;
  * can forge one, so a single answer leads on.
  *
  * @param isConfirmed whether a quorum of them has answered, so that there is no later list
+ * @param epoch that of the latest seal that was found, or 0
  */
-public record LatestList(List<Endpoint> keepers, boolean isConfirmed) {
+public record LatestList(List<Endpoint> keepers, boolean isConfirmed, long epoch) {
   interface Asker {
     /** The last seal of each keeper that answers. */
     Map<Endpoint, Optional<Seal>> ask(List<Endpoint> keepers) throws InterruptedException;
@@ -60,7 +61,8 @@ public record LatestList(List<Endpoint> keepers, boolean isConfirmed) {
     return new LatestList(
         (members.isJoint() ? members.next() : members.keepers())
             .stream().map(keeper -> whereItAnswered(keeper, answered)).toList(),
-        members.isQuorum(new Membership(List.copyOf(answered))::includes));
+        members.isQuorum(new Membership(List.copyOf(answered))::includes),
+        latest.epoch());
   }
 
   /** A keeper may have moved since the node last ran, and before the old list was written. */

@@ -204,6 +204,13 @@ public final class Start {
     }
   }
 
+  /** When an epoch began by its node's clock, in milliseconds since 1970. It may be later. */
+  public static long millisOf(long epoch) {
+    Position at = new Position(epoch, 0);
+    long first = at.isRekeyed() ? Position.FIRST_REKEYED_EPOCH : Position.FIRST_SEALED_EPOCH;
+    return at.isSealed() ? ERA_MILLIS + ((epoch - first) >> EPOCH_RANDOM_BITS) : 0;
+  }
+
   /** What follows the words for what a start waits for. */
   public static String noAnswerFrom(List<Endpoint> silent) {
     return silent.isEmpty() ? "" : ". It has no answer from " + silent + WAY_OUT;

@@ -74,6 +74,7 @@ public final class Standby {
   private boolean hasRival;
   private boolean seesLedger;
   private boolean isCalled;
+  private boolean awaitsCall;
   private long heardSince;
   private long wellSince;
 
@@ -114,6 +115,11 @@ public final class Standby {
     isCalled = toServe;
   }
 
+  /** Says whether it is to be called once it has caught up, so that it follows with no standby. */
+  public void prepare(boolean forACall) {
+    awaitsCall = forACall;
+  }
+
   public void onReport(Endpoint keeper, Report report) {
     long epoch = report.promise().epoch();
     if (report.askedAt() <= now && (epoch <= latestEpoch || witness.isGenuine(report.promise()))) {
@@ -136,7 +142,7 @@ public final class Standby {
     if (!self.isPaired) {
       // It takes two, since one may lie.
       long hearers = reports.keySet().stream().filter(that(OUTAGE_MILLIS, Report::heard)).count();
-      return hasRival && hearers > 1 ? Verdict.GIVE_UP : Verdict.FOLLOW;
+      return hasRival && hearers > 1 && !awaitsCall ? Verdict.GIVE_UP : Verdict.FOLLOW;
     }
     if (seesLedger && hasJustHeard(this::hasOtherResigned)) {
       return Verdict.SUCCEED;
@@ -159,6 +165,7 @@ public final class Standby {
   /** Whether it reads the log. An empty disk may have to, to learn who its keepers are now. */
   public boolean follows() {
     return standsBy()
+        || awaitsCall
         || (!self.hasSigned()
             && now - bootedAt > OUTAGE_MILLIS
             && !isEitherQuorum(LATELY_MILLIS, _ -> true));

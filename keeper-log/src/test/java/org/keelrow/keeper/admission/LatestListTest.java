@@ -23,6 +23,7 @@ import org.keelrow.protocol.crypto.Hash;
 
 /** Which keepers a node has now, for a backup that names keepers 0 to 3. */
 class LatestListTest {
+  private static final long EPOCH = Position.FIRST_SEALED_EPOCH;
   private static final LogKey KEY = new LogKey(Identity.generate());
   private static final List<Endpoint> THEN = keepers(0);
   private static final Seal OLD = seal(KEY, new Membership(THEN), 5);
@@ -32,7 +33,7 @@ class LatestListTest {
     Seal now = seal(KEY, new Membership(keepers(2)), 9);
 
     assertThat(find(THEN, Map.of(0, OLD, 1, OLD, 2, now, 3, now)))
-        .isEqualTo(new LatestList(keepers(2), false));
+        .isEqualTo(new LatestList(keepers(2), false, EPOCH));
   }
 
   @Test
@@ -42,7 +43,7 @@ class LatestListTest {
     Seal now = seal(KEY, new Membership(keepers(8)), 9);
 
     assertThat(find(THEN, Map.of(0, left, 5, leftAgain, 8, now, 9, now, 10, now)))
-        .isEqualTo(new LatestList(keepers(8), true));
+        .isEqualTo(new LatestList(keepers(8), true, EPOCH));
   }
 
   @Test
@@ -50,7 +51,7 @@ class LatestListTest {
     Seal lie = seal(new LogKey(Identity.generate()), new Membership(keepers(3)), 99);
 
     assertThat(find(THEN, Map.of(3, lie, 4, lie, 5, lie, 6, lie)))
-        .isEqualTo(new LatestList(THEN, false));
+        .isEqualTo(new LatestList(THEN, false, 0));
   }
 
   @Test
@@ -59,7 +60,7 @@ class LatestListTest {
     edited.set(3, new Endpoint(Address.loopback(33), THEN.get(3).fingerprint()));
 
     assertThat(find(edited, Map.of(0, OLD, 1, OLD, 33, OLD)))
-        .isEqualTo(new LatestList(edited, true));
+        .isEqualTo(new LatestList(edited, true, EPOCH));
   }
 
   @Test
@@ -84,7 +85,7 @@ class LatestListTest {
   }
 
   private static Seal seal(LogKey key, Membership members, long entry) {
-    Position at = new Position(Position.FIRST_SEALED_EPOCH, entry);
+    Position at = new Position(EPOCH, entry);
     return Seal.decode(
         Objects.requireNonNull(key.notary().copy(at, members, 0, new StateDigest()).value()));
   }

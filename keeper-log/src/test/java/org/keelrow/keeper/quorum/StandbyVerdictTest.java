@@ -47,6 +47,17 @@ class StandbyVerdictTest {
     assertThat(hear(boot(false), 0, false)).isEqualTo(Verdict.RESUME);
   }
 
+  @Test
+  void aRestoredCopyFollowsUntilItIsCalledOrTheOtherIsGone() {
+    disk = new Restored(Position.START, Membership.NONE, Position.START, false, false, Set.of());
+    Standby restored = boot(false);
+    restored.prepare(true);
+
+    assertThat(hear(restored, 0, true)).isEqualTo(Verdict.FOLLOW);
+    assertThat(restored.follows()).isTrue();
+    assertThat(hear(restored, 0, false)).isEqualTo(Verdict.RESUME);
+  }
+
   private Standby boot(boolean isPaired) {
     var self = new Standby.Self(0, Position.FIRST_SEALED_EPOCH, isPaired, true);
     return new Standby(self, CheapSignatures.KEY.proofs(), new Backoff(), disk, now);
