@@ -13,6 +13,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [brink-7](brink-7.md): A burst of settlements through a slow hub sends half of their leases to the ledger.
 - [brink-8](brink-8.md): Sixteen waiting trades keep the margin step from being asked.
 - [chaser-1](chaser-1.md): One unfinished request keeps a machine's /ready from answering.
+- [chaser-16](chaser-16.md): A restored copy that could not bind its API stopped the copy that worked, and both stayed down.
 - [chaser-2](chaser-2.md): The Python client sent its token in clear through the environment's proxy.
 - [chaser-3](chaser-3.md): Behind nginx, pending payments hold up a Python program's other calls.
 - [chaser-4](chaser-4.md): A replaced operator's token worked again after a takeover.
@@ -102,8 +103,10 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [sly-3](sly-3.md): A hub that keeps a trader's mail old can withhold its payout.
 - [spare-behind](spare-behind.md): A spare keeper could not keep up with a busy node.
 - [steward-1](steward-1.md): `backup` and its rehearsal passed a file that lacked a party's key.
+- [steward-2](steward-2.md): A restore that was given up stopped the later copy, whenever its machine came back.
 - [steward-3](steward-3.md): A crash dropped up to a minute of payments from the audit trail.
 - [steward-4](steward-4.md): An old backup restored an old state, once keepers that a `recover` gave up had come back.
+- [steward-5](steward-5.md): A restore onto a nearly full disk stopped the copy that worked, and both stayed down.
 - [steward-6](steward-6.md): After a full disk, `join` said to run it again, and then refused for good.
 - [steward-7](steward-7.md): After a restore and a `recover`, the replaced copy came back with its old keepers, and both copies paid.
 - [warden-1](warden-1.md): 0.8.0 served on a folder of 0.9.0, and the node's contracts were then destroyed.
