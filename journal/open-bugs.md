@@ -62,6 +62,7 @@
 | Moving a standby's `operator.token` away for a moment may revoke the live token at its takeover. A failed sync is reported as `disk_full`. | By reading |
 | A quicker [gadfly-6](bugs/gadfly-6.md), with the supervisor's pause of 30 s, might leave a sleeper undefended. A flood of notices might push honest first senders out of `Seconders`. | By reading |
 | `keeper replace` for a new address retires the keeper, and a standby's old list may undo `keeper use` at a switchover. | By reading |
+| `contract withdraw` by reference may say "Withdrawn" of a dropped earlier open while a later one stands. An approved request whose asker has lost its role is audited every second. | By reading |
 | In the console, a duplicate reference is refused only when the other end approves. | Seen |
 
 ## Checks that are not built or run

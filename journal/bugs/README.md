@@ -13,7 +13,6 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [brink-7](brink-7.md): A burst of settlements through a slow hub sends half of their leases to the ledger.
 - [brink-8](brink-8.md): Sixteen waiting trades keep the margin step from being asked.
 - [chaser-1](chaser-1.md): One unfinished request keeps a machine's /ready from answering.
-- [chaser-16](chaser-16.md): A restored copy that could not bind its API stopped the copy that worked, and both stayed down.
 - [chaser-2](chaser-2.md): The Python client sent its token in clear through the environment's proxy.
 - [chaser-3](chaser-3.md): Behind nginx, pending payments hold up a Python program's other calls.
 - [chaser-4](chaser-4.md): A replaced operator's token worked again after a takeover.
@@ -28,6 +27,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [chaser-13](chaser-13.md): A mark that was done was `FAILED` when a read-only token repeated it.
 - [chaser-14](chaser-14.md): Revoked tokens' proposals keep their places.
 - [chaser-15](chaser-15.md): A signed step stays undecided if its node goes off just after three keepers are replaced.
+- [chaser-16](chaser-16.md): A restored copy that could not bind its API stopped the copy that worked, and both stayed down.
 - [chaser-17](chaser-17.md): The runbook's copy of a replica's data can stop the ledger.
 - [chaser-18](chaser-18.md): An ask that was refused as overload began its lifetime again.
 - [chaser-19](chaser-19.md): A curve that was dated tomorrow was taken, and shut out today's.
@@ -36,6 +36,8 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [delta-2](delta-2.md): One flipped bit and a switchover spoilt a node, its standby and all four keepers.
 - [delta-3](delta-3.md): One flipped bit in `data/edition` kept a process down.
 - [delta-4](delta-4.md): A standby whose disk ended no sync said that it was ready.
+- [doubter-1](doubter-1.md): A yes to recover undid a later recovery that it had not shown.
+- [doubter-2](doubter-2.md): A hung copy that a restore replaced refills blank keepers.
 - [gadfly-1](gadfly-1.md): One lying keeper keeps a standby from taking over.
 - [gadfly-2](gadfly-2.md): One lying keeper turns a restart of a node with a standby into an outage.
 - [gadfly-3](gadfly-3.md): A portfolio's second end tied up five stakes of the first end's.
@@ -86,6 +88,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [retrier-1](retrier-1.md): After going back to 0.9.0, a signed payment was FAILED and then paid.
 - [retrier-2](retrier-2.md): The audit trail named whoever repeated a revoked approver's request.
 - [retrier-3](retrier-3.md): A payment that a restart had lost could not be rejected.
+- [retrier-4](retrier-4.md): Going back to 0.9.0 could lift the day's amount.
 - [screen-1](screen-1.md): The desk did not show a margin call.
 - [screen-2](screen-2.md): An approver was told "done" of a payment that failed.
 - [screen-3](screen-3.md): Only four of six curves were drawn.

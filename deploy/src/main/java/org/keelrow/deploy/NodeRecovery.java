@@ -112,7 +112,7 @@ public record NodeRecovery(Home node, Collection<Fingerprint> distrusted) {
     ProcessConfig config = node.config();
     long started = System.nanoTime();
     while (System.nanoTime() - started < START_PATIENCE.toNanos()) {
-      Answer answer = Permissions.offer(config, accepted.decision());
+      Answer answer = Permissions.offer(config, accepted.decision(), accepted.isSuperseded());
       if (answer == Answer.CONNECTED) {
         if (calls.ask(accepted.present()).stream().anyMatch(disk -> disk.summary() == null)) {
           throw changed();

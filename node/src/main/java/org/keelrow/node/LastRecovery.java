@@ -51,6 +51,7 @@ final class LastRecovery implements Clearance {
   private final Map<Blob, Signer> signers;
   private final List<Blob> bearers;
   private final BooleanSupplier hasFreshBlocks;
+  private final BooleanSupplier mayOutrank;
   private final Runnable whenSuperseded;
   private volatile @Nullable Problem problem;
 
@@ -61,6 +62,7 @@ final class LastRecovery implements Clearance {
   /**
    * @param signers in the order of the keys file
    * @param hasFreshBlocks whether {@link #onBlock} is up to date before the log opens
+   * @param mayOutrank whether the operator has given up a later recovery
    * @param whenSuperseded stops a copy whose log is open
    */
   LastRecovery(
@@ -70,6 +72,7 @@ final class LastRecovery implements Clearance {
       Fingerprint self,
       Map<Blob, Signer> signers,
       BooleanSupplier hasFreshBlocks,
+      BooleanSupplier mayOutrank,
       Runnable whenSuperseded) {
     this.ledger = ledger;
     this.network = network;
@@ -78,13 +81,15 @@ final class LastRecovery implements Clearance {
     this.signers = signers;
     this.bearers = signers.keySet().stream().limit(BEARERS).toList();
     this.hasFreshBlocks = hasFreshBlocks;
+    this.mayOutrank = mayOutrank;
     this.whenSuperseded = whenSuperseded;
   }
 
   @Override
   public Optional<List<Write>> clear(Store records, GivenUp givenUp) throws InterruptedException {
     RecoveryMark own = markIn(records);
-    BooleanSupplier isBehind = () -> givenUp != GivenUp.SAVES && own.isSupersededBy(onLedger());
+    boolean outranks = givenUp == GivenUp.SAVES && mayOutrank.getAsBoolean();
+    BooleanSupplier isBehind = () -> !outranks && own.isSupersededBy(onLedger());
     if (!isBehind.getAsBoolean()
         && (givenUp != GivenUp.NOTHING || !hasFreshBlocks.getAsBoolean())) {
       problem = UNANSWERED;

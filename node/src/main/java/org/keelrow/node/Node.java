@@ -206,6 +206,7 @@ public final class Node implements Host, AutoCloseable {
             identity.fingerprint(),
             signers,
             this::hasFreshView,
+            permissions::outranksTheLedger,
             this::onFenced);
 
     credits = new Credits(network.params(), directory, System::nanoTime);

@@ -11,6 +11,7 @@ import org.keelrow.node.store.HeldNote;
 /** What an operator lets a starting node do, and the words in which a command says so. */
 public final class Permissions {
   private static final String OFFER = "offer ";
+  private static final String OFFER_OVER_THE_LEDGER = "outrank ";
   private static final String CONFIRM = "confirm ";
 
   /** How far a yes to a recovery has come. */
@@ -26,6 +27,7 @@ public final class Permissions {
   private final Runnable tryAgain;
   private final Consent consent;
   private boolean isOver;
+  private volatile boolean outranksTheLedger;
 
   Permissions(FirstStart first, HeldNote note, Runnable tryAgain) {
     this.first = first;
@@ -33,9 +35,13 @@ public final class Permissions {
     this.consent = new Consent(note::hold, System::nanoTime);
   }
 
-  /** As {@link Consent#offer}, to the process that runs with this config. */
-  public static Answer offer(ProcessConfig node, byte[] decision) {
-    return tell(node, OFFER, decision);
+  /**
+   * As {@link Consent#offer}, to the process that runs with this config.
+   *
+   * @param isSuperseded whether the operator was shown that the ledger names a later recovery
+   */
+  public static Answer offer(ProcessConfig node, byte[] decision, boolean isSuperseded) {
+    return tell(node, isSuperseded ? OFFER_OVER_THE_LEDGER : OFFER, decision);
   }
 
   public static Answer confirm(ProcessConfig node, byte[] decision) {
@@ -58,6 +64,9 @@ public final class Permissions {
     }
     LastSave decision =
         LastSave.decode(HexFormat.of().parseHex(word.substring(word.indexOf(' ') + 1)));
+    if (!word.startsWith(CONFIRM)) {
+      outranksTheLedger = word.startsWith(OFFER_OVER_THE_LEDGER);
+    }
     Consent.Stage stage =
         word.startsWith(CONFIRM) ? consent.confirm(decision) : consent.offer(decision);
     tryAgain.run();
@@ -66,6 +75,11 @@ public final class Permissions {
       case CONNECTED -> Answer.CONNECTED.name();
       case CONFIRMED -> Answer.CONFIRMED.name();
     };
+  }
+
+  /** Whether the last yes also gave up a later recovery. */
+  boolean outranksTheLedger() {
+    return outranksTheLedger;
   }
 
   Consent consent() {

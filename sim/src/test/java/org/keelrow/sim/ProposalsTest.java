@@ -24,6 +24,8 @@ import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.message.ContractMessage;
 import org.keelrow.protocol.party.contract.StepCost;
+import org.keelrow.protocol.party.core.Requests;
+import org.keelrow.protocol.party.core.TokenUses;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.rules.BalancePayment;
@@ -168,6 +170,19 @@ class ProposalsTest {
     world.run(Scene.WINDOW);
     assertThat(run("clerk", "rent", payment, 1)).isInstanceOf(Reply.Done.class);
     assertThat(scene.gain(BOB, contract)).isEqualTo(-ALONE - 1);
+  }
+
+  /** Release 0.9.0 would give the whole sum back if that request failed. */
+  @Test
+  void theDaysSumLiesAtNoRequestsId() {
+    pay("clerk", "first", 1);
+    pay("clerk", "second", ALONE - 1);
+
+    var disk = world.host(ALICE).keepers.disk;
+    assertThat(world.host(ALICE).views().tokenUse("", world.height())).isEqualTo(ALONE);
+    for (String request : List.of("first", "second")) {
+      assertThat(TokenUses.saved(disk, ALICE, "", Requests.idOf(ALICE, request))).isZero();
+    }
   }
 
   @Test

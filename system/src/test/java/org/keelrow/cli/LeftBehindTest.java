@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.deploy.Folders;
 import org.keelrow.deploy.Home;
 import org.keelrow.deploy.RunLock;
@@ -24,12 +25,7 @@ class LeftBehindTest extends OnOneNodeTestBase {
     String old = save();
     Site machine = new Site(spare.resolve("machine"));
     String there = " --dir " + machine.folder();
-    String config = Files.readString(node().configFile());
-    // Both machines are one host here.
-    String api = node().config().nodeSettings().api().toString();
-    Files.writeString(node().configFile(), config.replace(api, ports.next().toString()));
-    String backup = backUp();
-    Files.writeString(node().configFile(), config);
+    String backup = backUpForAnotherMachine();
     ProcessHandle replaced = RunLock.process(new Site(folder), node()).orElseThrow();
     signal("STOP", replaced);
     try {
@@ -52,6 +48,71 @@ class LeftBehindTest extends OnOneNodeTestBase {
     assertThat(keelrow("recover alice --show").done()).contains("it was recovered after that");
     recover(" --dir " + folder);
     awaitWholeWith(old);
+  }
+
+  @Test
+  void aYesThatWasNotShownTheLaterRecoveryDoesNotUndoIt() throws Exception {
+    save();
+    String there = " --dir " + spare.resolve("machine");
+    String backup = backUpForAnotherMachine();
+    ProcessHandle replaced = RunLock.process(new Site(folder), node()).orElseThrow();
+    signal("STOP", replaced);
+    try {
+      swapTheKeepersDisks();
+      Outcome.of("restore %s --no-start --listen %s".formatted(backup, ports.next()) + there)
+          .done();
+      assertThat(Outcome.of("up" + there).out()).contains("[start_refused]");
+      recover(there);
+      Outcome.of("down" + there).done();
+      for (Home keeper : keepers(0, 1, 2, 3)) {
+        Folders.delete(keeper.folder().resolve("unmounted"));
+      }
+      swapTheKeepersDisks();
+    } finally {
+      signal("KILL", replaced);
+      Outcome.of("down" + there);
+    }
+    awaitStatus(4, "[start_refused]");
+
+    assertThat(sayYes(" --dir " + folder).failed(3)).contains("a later recovery left behind");
+
+    assertThat(keelrow("recover alice --show").done()).contains("it was recovered after that");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "doubter-2: a restore leaves no mark on the ledger",
+      withExceptions = WentOn.class)
+  void aCopyThatARestoreReplacedRefillsNoBlankKeepers() throws Exception {
+    String old = save();
+    String there = " --dir " + spare.resolve("machine");
+    String backup = backUpForAnotherMachine();
+    ProcessHandle replaced = RunLock.process(new Site(folder), node()).orElseThrow();
+    signal("STOP", replaced);
+    try {
+      Outcome.of("restore %s --no-start --listen %s".formatted(backup, ports.next()) + there)
+          .done();
+      Outcome.of("up" + there).done();
+      Outcome.of("policy --trust-limit 77 --as alice" + there).done();
+      Outcome.of("down" + there).done();
+      swapTheKeepersDisks();
+    } finally {
+      signal("CONT", replaced);
+      Outcome.of("down" + there);
+    }
+
+    await(
+        "the replaced copy to go on, or to refuse",
+        () -> {
+          if (keelrow("policy --as alice").out().equals(old)) {
+            throw new WentOn();
+          }
+          return keelrow("status").out().contains("[superseded]");
+        });
+  }
+
+  private static final class WentOn extends Exception {
+    private static final long serialVersionUID = 1;
   }
 
   @Test
@@ -87,6 +148,16 @@ class LeftBehindTest extends OnOneNodeTestBase {
     }
   }
 
+  private String backUpForAnotherMachine() throws Exception {
+    String config = Files.readString(node().configFile());
+    // Both machines are one host here.
+    String api = node().config().nodeSettings().api().toString();
+    Files.writeString(node().configFile(), config.replace(api, ports.next().toString()));
+    String backup = backUp();
+    Files.writeString(node().configFile(), config);
+    return backup;
+  }
+
   private String backUp() {
     Path secret = spare.resolve("passphrase");
     PrivateFiles.write(secret, "a passphrase for this test");
@@ -119,10 +190,14 @@ class LeftBehindTest extends OnOneNodeTestBase {
   }
 
   private static void recover(String where) {
+    sayYes(where).done();
+  }
+
+  private static Outcome sayYes(String where) {
     var code =
         Pattern.compile("--lose-after=[\\w-]+")
             .matcher(Outcome.of("recover alice" + where).failed(1));
     assertThat(code.find()).isTrue();
-    Outcome.of("recover alice " + code.group() + where).done();
+    return Outcome.of("recover alice " + code.group() + where);
   }
 }

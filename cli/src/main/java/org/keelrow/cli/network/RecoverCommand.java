@@ -202,7 +202,9 @@ public final class RecoverCommand implements Runnable {
         .sending("The node goes on from there, unless it or one of its keepers restarts first.");
     // The node found that fault before it had the yes, and keeps it until it looks again.
     Background.await(
-        () -> !Condition.of(site, node).problems().contains(Problem.SUPERSEDED),
+        () ->
+            !found.isSuperseded()
+                || !Condition.of(site, node).problems().contains(Problem.SUPERSEDED),
         Background.START_PATIENCE,
         name + " " + Problem.SUPERSEDED.detail() + ".");
     RunCommands.awaitRestart(site, node, before, screen);

@@ -173,7 +173,9 @@ public final class Proposals {
     if (known == null && cents == 0) {
       return;
     } else if (known == null && cents < Proposal.UNWEIGHED && fits(allowance, step, cents)) {
-      now.onTaken = () -> c.requests.uses.spend(c, allowance, now.id, step, cents, () -> {});
+      // Release 0.9.0 gives back whatever lies at the id of a request that fails.
+      long place = Requests.idOf("alone", out -> out.i64(now.id));
+      now.onTaken = () -> c.requests.uses.spend(c, allowance, place, step, cents, () -> {});
       return;
     }
     String token = now.asker.token();

@@ -1,0 +1,48 @@
+# The checks of 0.10.0's fixes
+
+Models did all of this. Each reader had not written what it read.
+
+## Testers
+
+| part | finds |
+|---|---|
+| Cheats and lying keepers, on 0.9.0 | gadfly-1 to 6. None loses money. |
+| Clients' requests against the promises, on 0.9.0 | logbook-1 to 4 |
+| The operator's tools, on 0.9.0 | steward-1 to 7, of which two lose money |
+| The fixes of stored bytes, alarms, tokens and treasuries | prober-1 to 3. In two runs with faults and changes of release, 16,094 payments had no wrong balance. |
+| The fixes of requests and approvals | retrier-1 to 4. Two showed only after going back to 0.9.0, which read the new records and took them to mean something else. |
+| The fixes of first starts and recoveries | doubter-1 and 2 |
+
+The fixes of prices, curves, files, reports, readiness, margin steps, `restore` and the console have had no tester, and nor have the fixes of the last three rows' finds.
+
+## The outside check, on 0.9.0
+
+It ran unchanged on three busy cores, without its cheat, standbys or floods. Balances, conservation and outcomes held in each run.
+
+| shape and seed | requests, faults | result |
+|---|---|---|
+| `thaw` 10403 | 3,903, 9 | It failed `asks-stay`, as in [witness-4](bugs/witness-4.md). |
+| `notice` 10406 | 2,762, 35 | It failed `sleep`. Its tester blames the rule, since everybody on the path was down across a deadline. Nobody else has read that. |
+| `blackout` 10402 | 1,078, 2 | It failed `audit`, as in [witness-1](bugs/witness-1.md), and `progress`. |
+| `crowd` 10401 | 804, 1 | It failed `progress`, and never built a crowd. |
+
+Both failures of `progress` were probes that timed out, probably for want of cores. `sleep-rough` was not run. The check has not run on 0.10.0, where it needs `up --begin` and the rules of `portfolio.2`.
+
+## Changed tests
+
+Three readers went through the tests that the fixes changed. They found all as strict as before, but for these.
+
+| test | verdict |
+|---|---|
+| `LeaseWorkTest.aClose` | Its budget rose from 24,500 bytes to 24,520 after it failed by 4. A request's record has nine bytes more and is written twice, as the reader measured. |
+| `FirstStartTest` | It lacks its predecessor's case of a node that has joined, and must wait for the word. |
+| `RecoverTest.keepersThatWereDeclaredLostComeBackEmpty` | Weaker. It required a refusal, and now nothing asserts that the yes has ended. |
+| `TinyPiecesTest` | As strict, but its helper now has the size of a share written in. |
+| The port of chaser-6's script | As strict only with `LATE=1`, and it does not check that its pause won the race. |
+| `RollingFromLastReleaseTest` | It is skipped in a clone that lacks 0.9.0's commit. |
+
+Nobody has read the changes to the portfolio's tests for margin-1 and margin-5, or these:
+
+- The kept machines' tests read a mark from JSON, and expect new words about absent members.
+- `SecondApprovalOnNetworkTest` waits for a payment and then requires no proposal, where it did the reverse.
+- The browser check waits for the panel of terms to refresh before it requires no live figures.
