@@ -37,6 +37,7 @@ Three readers went through the tests that the fixes changed. They found all as s
 | `LeaseWorkTest.aClose` | Its budget rose from 24,500 bytes to 24,520 after it failed by 4. A request's record has nine bytes more and is written twice, as the reader measured. |
 | `FirstStartTest` | It lacks its predecessor's case of a node that has joined, and must wait for the word. |
 | `RecoverTest.keepersThatWereDeclaredLostComeBackEmpty` | Weaker. It required a refusal, and now nothing asserts that the yes has ended. |
+| `ResultsTest`, `CurveFileTest` | Narrower. Large errors of the clock are tested on the calendar alone, and a refusal need no longer suggest `2030-Q2`. |
 | `TinyPiecesTest` | As strict, but its helper now has the size of a share written in. |
 | The port of chaser-6's script | As strict only with `LATE=1`, and it does not check that its pause won the race. |
 | `RollingFromLastReleaseTest` | It is skipped in a clone that lacks 0.9.0's commit. |
@@ -45,4 +46,5 @@ Nobody has read the changes to the portfolio's tests for margin-1 and margin-5, 
 
 - The kept machines' tests read a mark from JSON, and expect new words about absent members.
 - `SecondApprovalOnNetworkTest` waits for a payment and then requires no proposal, where it did the reverse.
+- `TwoCopiesTest` writes a standby's new token itself, since [a standby no longer does](bugs/chaser-4.md). Its assertions are the same.
 - The browser check waits for the panel of terms to refresh before it requires no live figures.

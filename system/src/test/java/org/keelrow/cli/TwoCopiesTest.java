@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -299,12 +300,14 @@ class TwoCopiesTest extends OnOneNodeTestBase {
     }
   }
 
+  /**
+   * As release 0.9.0 left a standby whose file was deleted. This one writes none until it serves.
+   */
   private String restartWithANewToken(Home standby) throws Exception {
     takeAway(standby);
-    Files.delete(standby.operatorTokenFile());
+    PrivateFiles.write(standby.operatorTokenFile(), UUID.randomUUID() + "\n");
     bringBack(standby);
     awaitStandby(standby);
-    await("its token", () -> Files.exists(standby.operatorTokenFile()));
     return standby.operatorToken();
   }
 
