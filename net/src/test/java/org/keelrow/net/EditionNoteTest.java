@@ -26,10 +26,10 @@ class EditionNoteTest {
         .hasMessageContaining("upgrade it");
   }
 
-  /** A later release must write this, or this one would open its folders. */
+  /** A later release must write this form, or this one would open its folders. */
   @Test
   void itsFormIsFrozen() throws IOException {
-    assertThat(readAfterWriting("00000007\n".getBytes(StandardCharsets.US_ASCII))).isEqualTo(7);
+    assertThat(readAfterWriting("0000006\n".getBytes(StandardCharsets.US_ASCII))).isEqualTo(6);
   }
 
   @Test
