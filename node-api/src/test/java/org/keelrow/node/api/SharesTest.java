@@ -150,10 +150,16 @@ class SharesTest extends ScriptedApiTestBase {
           .setValue(0);
     }
     int taken = 0;
-    while (greedy.calls().execute(large.setRequestId("large " + taken).build()).getCode()
-        == ErrorCode.NO_ERROR) {
-      assertThat(++taken).isLessThan(100);
-    }
+    Result last;
+    do {
+      last = greedy.calls().execute(large.setRequestId("large " + taken).build());
+      if (last.getCode() == ErrorCode.NO_ERROR) {
+        assertThat(++taken).isLessThan(100);
+      } else {
+        // The audit trail refuses them too, until it has saved the earlier ones.
+        assertThat(last.getCode()).isEqualTo(ErrorCode.OVERLOADED);
+      }
+    } while (!last.getDetail().contains("too many commands under way"));
     Result refused = greedy.calls().execute(mark("").build());
     assertThat(refused.getOutcome()).isEqualTo(Result.Outcome.PENDING);
     assertThat(refused.getCode()).isEqualTo(ErrorCode.OVERLOADED);
