@@ -48,4 +48,5 @@ Nobody has read the changes to the portfolio's tests for margin-1 and margin-5, 
 - `SecondApprovalOnNetworkTest` waits for a payment and then requires no proposal, where it did the reverse.
 - `TwoCopiesTest` writes a standby's new token itself, since [a standby no longer does](bugs/chaser-4.md). Its assertions are the same.
 - `SharesTest` fills a share until the share refuses. It had stopped at any refusal, and on a fast machine the audit trail may refuse first.
+- `PortfolioOnNetworkTest` moves a handed-off portfolio's price by 1% before its trade. The 6% that it used now brings a step, which is the fix of [margin-5](bugs/margin-5.md).
 - The browser check waits for the panel of terms to refresh before it requires no live figures.

@@ -48,14 +48,14 @@ class PortfolioOnNetworkTest extends ApiOnNetworkTestBase {
     done("bob", "hand_off { id: '%s' }", id);
     await("the pot", () -> lease(first).getVerdict() == Lease.Verdict.HANDED_OFF);
 
-    // On hubs this would bring a margin step.
-    postCurve(21_200);
-    approved(trade("MORE", 1, 21_200));
+    // This leaves Bob less than a sixth below his target.
+    postCurve(20_200);
+    approved(trade("MORE", 1, 20_200));
     assertThat(contract("alice").getState().getLease()).isEqualTo(first);
     assertThat(contract("alice").getMargin().getPaid()).isZero();
 
     postCurve(23_000);
-    long gain = 10 * 3_000_00 + 1_800_00;
+    long gain = 10 * 3_000_00 + 2_800_00;
     awaitAPayment();
     assertThat(lease(first).getPot().getPaid().getFirst()).isEqualTo(60_000_00 + gain);
     assertThat(lease(contract("alice").getState().getLease()).hasPot()).isFalse();
