@@ -3,6 +3,7 @@ package org.keelrow.protocol.command;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Payment;
 import org.keelrow.protocol.codec.In;
+import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.codec.Out;
 import org.keelrow.protocol.codec.Writable;
 import org.keelrow.protocol.crypto.Hash;
@@ -240,7 +241,13 @@ public record Event(
         (has & OR_EARLIER) != 0,
         (has & HAS_PAYMENT) != 0 ? Payment.read(in) : null,
         (has & HAS_FORMER) != 0 ? Former.read(in) : null,
-        (has & HAS_DELAY) != 0 ? in.count() : 0);
+        (has & HAS_DELAY) != 0 ? readDelay(in) : 0);
+  }
+
+  private static long readDelay(In in) {
+    long delay = in.count();
+    Malformed.unless(delay > 0, "an event's delay is 0");
+    return delay;
   }
 
   @Override

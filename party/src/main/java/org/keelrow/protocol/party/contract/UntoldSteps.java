@@ -54,7 +54,9 @@ final class UntoldSteps extends Stored.Part {
 
     static Untold read(In in) {
       long version = in.count();
-      long signedAt = in.skips(DATED) ? in.count() : 0;
+      boolean isDated = in.skips(DATED);
+      long signedAt = isDated ? in.count() : 0;
+      Malformed.unless(isDated == (signedAt > 0), "a step's block is 0");
       Event.Kind kind = in.choice(Event.Kind.values());
       long amount = in.signed();
       boolean ifUndone = kind == Event.Kind.ASK_FAILED && in.flag();
