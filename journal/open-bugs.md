@@ -63,7 +63,7 @@
 | A quicker [gadfly-6](bugs/gadfly-6.md), with the supervisor's pause of 30 s, might leave a sleeper undefended. A flood of notices might push honest first senders out of `Seconders`. | By reading |
 | `keeper replace` for a new address retires the keeper, and a standby's old list may undo `keeper use` at a switchover. | By reading |
 | `contract withdraw` by reference may say "Withdrawn" of a dropped earlier open while a later one stands. An approved request whose asker has lost its role is audited every second. | By reading |
-| The simulator's seed 710301 fails `LEAVES_ALONE`. It has no portfolios. | Seen, and not traced |
+| `SchedulesTest` first meets a payment from a pot in seed 2945, of the 5,000 that it may run. A small change may so make it fail. | Seen |
 | A crash between a recovery's refill and its first entry may leave no mark on the ledger. `recover` can say "That loses no save" before the node has asked the ledger. | By reading; seen |
 | A replaced copy that is cut off from the ledger still answers queries after a recovery. A recovered node waits if none of its first 16 parties can pay the fee. | By reading |
 | A node's folder that is deleted whole is named by `status --all`, and does not fail it. | Seen |

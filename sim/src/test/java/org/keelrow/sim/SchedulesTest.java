@@ -29,6 +29,13 @@ class SchedulesTest {
     assertThat(missed).isEmpty();
   }
 
+  /** Two proposals of a channel cross, and the winning one is lost twice. */
+  @ParameterizedTest
+  @ValueSource(longs = {2762, 710301})
+  void aCrossedProposalGoesAgainInTime(long seed) {
+    assertThatCode(Schedule.of(seed, null)::run).doesNotThrowAnyException();
+  }
+
   /** Both ends of a contract cheat: beside a flood of claims, and with 34 pots. */
   @ParameterizedTest
   @ValueSource(longs = {12608019, 20011445})

@@ -24,6 +24,9 @@ final class ChannelInFlight {
   /** A proposal that came while the version before it did not count yet. */
   @Nullable Proposal<ChannelVersion, Change> parked;
 
+  /** Whether a losing proposal has come since its own went, so that the neighbour waits too. */
+  boolean isCrossed;
+
   /** The height at which the held version became complete, or -1 if that was before the start. */
   long completedAt = -1;
 

@@ -59,6 +59,9 @@ final class ChannelVersions {
       } else if (c.isBy(channel.peer(), proposal.signature(), version.digest(c.network))) {
         consider(c, channel, proposal, reception == Versions.Reception.CONSIDER);
       }
+    } else if (channel.versions.isAwaiting()
+        && version.base() == channel.versions.held().number()) {
+      channel.inFlight.isCrossed = true;
     }
   }
 
@@ -203,7 +206,10 @@ final class ChannelVersions {
 
   /** At each block. */
   static void resend(ChannelContext c, ChannelState channel) {
-    if (channel.isUsable() && channel.versions.isAwaiting() && mayLieUnread(c, channel)) {
+    if (channel.isUsable()
+        && channel.versions.isAwaiting()
+        && !channel.inFlight.isCrossed
+        && mayLieUnread(c, channel)) {
       return;
     }
     Proposal<ChannelVersion, Change> overdue = channel.versions.takeOverdue(c);
@@ -354,6 +360,7 @@ final class ChannelVersions {
 
   private static void send(
       ChannelContext c, ChannelState channel, Proposal<ChannelVersion, Change> proposal) {
+    channel.inFlight.isCrossed = false;
     c.outbox.send(channel.peer(), new ChannelMessage.Propose(c.height(), proposal));
   }
 
