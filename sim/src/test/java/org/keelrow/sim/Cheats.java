@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.doc.Amounts;
@@ -45,6 +46,7 @@ final class Cheats {
   private final MandateCheats mandates;
   private final InterestCheats interest;
   private final PortfolioCheats portfolios;
+  private @Nullable RarePlots rare;
   private final int answerPercent;
   private final Map<Line, Long> blockedUntil = new HashMap<>();
   private final Map<Line, Wires.Letter> withheld = new LinkedHashMap<>();
@@ -123,15 +125,24 @@ final class Cheats {
     }
   }
 
+  void addRarePlots() {
+    rare = new RarePlots(world, loot, claims);
+  }
+
   boolean isActive() {
     return !world.plan.cheats().isEmpty() && world.clock.now() < quietAt;
   }
 
   private boolean keepsThePeace() {
-    return harassment.needsPeace() || world.clock.now() < wakesAt;
+    return harassment.needsPeace()
+        || (rare != null && rare.needsPeace())
+        || world.clock.now() < wakesAt;
   }
 
   private void onBlock(Block block) {
+    if (rare != null && isActive()) {
+      soon(rare::onBlock);
+    }
     if (!isActive() || keepsThePeace()) {
       return;
     }
@@ -188,7 +199,7 @@ final class Cheats {
     world.clock.after(
         (window.end() - window.opened()) * Clock.BLOCK - dice.oneOf(2, 20, 100),
         () -> {
-          if (dice.percent(answerPercent)) {
+          if (dice.percent(answerPercent) && (rare == null || !rare.leavesTorn(status))) {
             claims.answer(status);
           }
           if (dice.percent(70)) {
@@ -206,6 +217,9 @@ final class Cheats {
     loot.note(letter.message());
     if (!isActive()) {
       return true;
+    }
+    if (rare != null && !rare.passes(letter)) {
+      return false;
     }
     if (keepsThePeace()) {
       return harassment.passes(letter);

@@ -187,6 +187,11 @@ record Plan(
     return commands > 0 && seed / 10 % 29 < 8;
   }
 
+  /** Whether owners, faults and cheats also aim at the rarest {@link Situation}s. */
+  boolean aimsAtRarities() {
+    return commands > 0 && (seed / 10 + 21) % 31 < 9;
+  }
+
   boolean hasAnIssuer() {
     return commands > 0 && seed / 10 % 13 > 10;
   }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.keelrow.protocol.chain.Edition;
+import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.codec.Malformed;
 import org.keelrow.protocol.command.Ask;
@@ -15,11 +16,15 @@ import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.ContractTerms;
+import org.keelrow.protocol.doc.ContractVersion;
+import org.keelrow.protocol.message.ContractMessage;
+import org.keelrow.protocol.rules.LeasePayment;
 import org.keelrow.protocol.rules.Refused;
 import org.keelrow.rules.LotUnit;
 import org.keelrow.rules.Lots;
 import org.keelrow.rules.PortfolioOrder;
 import org.keelrow.rules.PortfolioRules;
+import org.keelrow.rules.PortfolioState;
 import org.keelrow.rules.PortfolioTerms;
 import org.keelrow.rules.PortfolioTrade;
 import org.keelrow.rules.StandardRules;
@@ -89,6 +94,47 @@ final class PortfolioDesks {
           return world.clock.now() < end - 2 * Clock.BLOCK;
         });
     world.clock.every(Clock.BLOCK / 2, this::readAsks);
+  }
+
+  /** An owner goes to the ledger as soon as a lease is to pay, before that can be closed. */
+  void freezeAsTheyPay() {
+    Set<Hash> frozen = new HashSet<>();
+    world.wires.readers.add(
+        letter -> {
+          if (letter.message() instanceof ContractMessage.Propose(_, var proposal)
+              && world.height() < world.plan.tradingBlocks()
+              && proposal.version() instanceof ContractVersion version
+              && portfolios.stream().anyMatch(terms -> terms.address().equals(version.contract()))
+              && world.plan.isHonest(letter.from())
+              && !version.lease().isZero()
+              && PortfolioState.of(version.state()).payment() instanceof LeasePayment payment
+              && frozen.add(version.contract())) {
+            clients.ask(letter.from(), new Command.HandOff(payment.lease()));
+            world.clock.after(
+                Clock.BLOCK / 4,
+                () -> clients.ask(letter.from(), new Command.Freeze(version.contract())));
+          }
+        });
+  }
+
+  /** An owner offers a trade as soon as a portfolio has thawed. */
+  void tradeAfterThaws() {
+    world.chain.watchers.add(
+        block -> {
+          for (ContractTerms terms : portfolios) {
+            if (world.height() < world.plan.tradingBlocks() - 3
+                && block.statuses().stream().anyMatch(status -> thaws(status, terms))) {
+              var trade = new Command.Update(terms.address(), order());
+              world.clock.after(2 * Clock.BLOCK, () -> clients.ask(terms.first(), trade));
+            }
+          }
+        });
+  }
+
+  private static boolean thaws(Status status, ContractTerms terms) {
+    return status instanceof Status.Contract contract
+        && contract.thawed()
+        && contract.address().equals(terms.address());
   }
 
   /** Until each has ended, or must have matured. */

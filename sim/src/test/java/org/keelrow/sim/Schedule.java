@@ -16,6 +16,7 @@ final class Schedule {
   private final PortfolioAudit portfolioAudit;
   private boolean hasPortfolios;
   private boolean hasSweeps;
+  private boolean aims;
 
   Schedule(Plan plan, @Nullable Consumer<String> lines) {
     this(plan, StandardRules.BOOK.latest(), lines);
@@ -32,11 +33,13 @@ final class Schedule {
     treasuries = new Treasuries(world, clients);
     hasPortfolios = plan.hasPortfolios();
     hasSweeps = plan.hasSweeps();
+    aims = plan.aimsAtRarities();
   }
 
-  /** For a seed that is kept for what it did before there were portfolios and sweeps. */
+  /** For a seed that is kept for what it did before there were portfolios, sweeps and aims. */
   Schedule withoutPortfolios() {
     hasPortfolios = false;
+    aims = false;
     return withoutSweeps();
   }
 
@@ -89,6 +92,12 @@ final class Schedule {
     PortfolioDesks desks = new PortfolioDesks(world, clients, workload);
     if (hasPortfolios) {
       desks.schedule();
+    }
+    if (aims) {
+      new RareFaults(world, clients).schedule();
+      cheats.addRarePlots();
+      desks.freezeAsTheyPay();
+      desks.tradeAfterThaws();
     }
     new Squeezes(world, clients).schedule();
     if (world.plan.hasAnIssuer()) {

@@ -15,7 +15,7 @@ import org.keelrow.protocol.chain.Edition;
 class SchedulesTest {
   private static final int SEEDS = 1000;
 
-  /** The rarest situation comes up about once in 800 seeds, and any change draws them afresh. */
+  /** The rarest situation comes up about once in 200 seeds, and any change draws them afresh. */
   private static final int MOST_SEEDS = 5000;
 
   @Test
