@@ -17,6 +17,9 @@ final class Disk implements Store {
   /** How many records have been looked up. */
   long reads;
 
+  /** How many have been written or deleted. */
+  long writes;
+
   @Nullable WarmCopy standby;
 
   Disk copy() {
@@ -48,6 +51,7 @@ final class Disk implements Store {
   }
 
   private void store(List<Write> writes) {
+    this.writes += writes.size();
     for (Write write : writes) {
       if (write.value() == null) {
         records.remove(write.key());

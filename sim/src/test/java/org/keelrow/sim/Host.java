@@ -54,6 +54,12 @@ final class Host {
   /** The ticks that it takes for each status that it takes in, and each record that it writes. */
   long workTicks;
 
+  /**
+   * The same for each message and each record that it reads or writes. Its engine's clock shows
+   * this time, so its turns stay short, as those of a node on a slow core do.
+   */
+  double stepTicks;
+
   /** The most ticks that a block takes to arrive. */
   long feedTicks = 50;
 

@@ -72,6 +72,11 @@ final class PartyProcess {
   private Disk disk;
   private boolean inTurn;
   private int written;
+
+  /** The steps that its clock does not show yet, and how many reads it does. */
+  private long steps;
+
+  private long readsShown;
   private long lastTicket;
   private long savedTicket;
   private long nanos;
@@ -174,6 +179,7 @@ final class PartyProcess {
   }
 
   private void read(Unread mail) {
+    steps++;
     engine.onMessage(mail.from, host.account, mail.message, mail.arrivedNanos);
   }
 
@@ -228,10 +234,14 @@ final class PartyProcess {
     stirred = false;
     written = 0;
     int statuses = engine.statusesWaiting();
+    readsShown = disk.reads;
     inTurn = true;
     Engine.Next next = engine.turn(dice.percent(50));
     inTurn = false;
     long ticks = (statuses - engine.statusesWaiting() + written) * host.workTicks;
+    if (host.stepTicks > 0) {
+      ticks += Math.max(0, nanos() / NANOS_A_TICK - world.clock.now());
+    }
     List<Runnable> effects = List.copyOf(output);
     output.clear();
     if (ticks == 0) {
@@ -250,7 +260,13 @@ final class PartyProcess {
   }
 
   private long nanos() {
+    if (inTurn) {
+      steps += disk.reads - readsShown;
+      readsShown = disk.reads;
+    }
     nanos = Math.max(nanos + NANOS_A_READING, world.clock.now() * NANOS_A_TICK);
+    nanos += (long) (steps * host.stepTicks * NANOS_A_TICK);
+    steps = 0;
     return nanos;
   }
 
@@ -347,6 +363,7 @@ final class PartyProcess {
     @Override
     public long save(List<Write> batch) {
       written += batch.size();
+      steps += batch.size();
       host.instalments.save(
           batch,
           piece -> {

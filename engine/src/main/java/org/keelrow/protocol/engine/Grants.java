@@ -82,8 +82,8 @@ final class Grants {
    * After each flush.
    *
    * @param swamped whether mail is read faster than its keepers can save what comes of it
-   * @param oldestNanos the age of the node's oldest unread mail about channels and leases. Senders
-   *     take turns, so an ask can pass long queues that its rounds must wait in
+   * @param oldestNanos the age of the node's oldest unread mail about channels and leases, or late
+   *     repayments. An ask can pass long queues that its rounds and proposals must wait in
    */
   void answer(
       long read,

@@ -32,6 +32,9 @@ final class Hosted extends RunQueue.Member {
 
   long lastEvent;
 
+  /** Whether the node's credits count it as that. */
+  boolean isLateInAnExit;
+
   Hosted(Setup setup, Credits.Account credit, LongSupplier mailIsNewFrom, long nowNanos) {
     this.account = setup.account();
     this.party = new Party(setup.with(credit, mailIsNewFrom));

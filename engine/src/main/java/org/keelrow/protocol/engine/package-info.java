@@ -20,10 +20,12 @@
  * on it. A client's open, update, settlement or re-route begins anyway after 20 s in which none for
  * that peer's node has been done.
  *
- * <p>A node whose mail about channels and leases has waited for over a second says that it is
- * <i>late</i>. Nodes whose rounds through it are slow then begin fewer, down to one at a time. What
- * may still lie unread is not sent again: for 20 s if the peer is silent, or four minutes for
- * marks, and for as long as a late peer is still reading older mail about channels and leases.
+ * <p>A node says that it is <i>late</i> if its mail about channels and leases has waited for over a
+ * second, or if a party has had a mass exit's work since before the last block. Nodes whose rounds
+ * through it are slow then begin fewer, down to one at a time. What may still lie unread is not
+ * sent again: for 20 s if the peer is silent, or four minutes for marks, and for as long as a late
+ * peer is still reading older mail about channels and leases. A repayment waits for up to two
+ * windows while its peer is late.
  *
  * <p>A node refuses the excess once its parties' queues for one other node have together grown in
  * five separate seconds and hold ten seconds of work. A party with no more than an equal share of

@@ -218,6 +218,11 @@ final class Router implements ContractPort, LeasePort, ChannelPort, AccountPort 
   }
 
   @Override
+  public long repaymentsMovedAt(int channel) {
+    return channels.repaymentsMovedAt(channel);
+  }
+
+  @Override
   public long gainsDueIn(int channel) {
     return leases.gainsDueIn(channel);
   }

@@ -25,11 +25,12 @@ import org.keelrow.protocol.party.seam.LeaseToChannel;
 final class ChannelAdvances {
   private ChannelAdvances() {}
 
-  /** The neighbour is pinged until it answers. */
-  static void onOwed(ChannelContext c, ChannelState channel) {
+  /** The neighbour is pinged until it answers. It may have been silent since an earlier height. */
+  static void onOwed(ChannelContext c, ChannelState channel, long silentSince) {
     Debtor debtor = channel.inFlight.debtor();
     debtor.owedAt = c.height();
-    debtor.silentSince = Math.min(debtor.silentSince, c.height());
+    long heard = c.lastHeard.getOrDefault(channel.peer(), 0L);
+    debtor.silentSince = Math.min(debtor.silentSince, Math.max(silentSince, heard));
     c.busy.add(channel);
   }
 

@@ -30,6 +30,9 @@ final class ChannelInFlight {
   /** The height at which the held version became complete, or -1 if that was before the start. */
   long completedAt = -1;
 
+  /** When it last took a step of a mass exit's repayments. */
+  long repaidAt;
+
   long pingedAt;
 
   /** Until this height the policy begins no withdrawal, since its last one expired. */

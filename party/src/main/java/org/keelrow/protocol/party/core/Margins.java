@@ -293,6 +293,14 @@ public record Margins(Params params) {
     return window() / 3;
   }
 
+  /**
+   * The longest that a repayment waits in a queue, here or at a neighbour that says it is late,
+   * before it is treated as lost. Most of the patience with that neighbour is then still left.
+   */
+  public long servedWait() {
+    return Math.min(2L * window(), patience() / 3);
+  }
+
   /** How many hand-offs a block can take. */
   public long handOffsPerBlock() {
     return Capacity.handOffsPerBlock(params);

@@ -60,7 +60,11 @@ final class Arrears {
       LeaseContext c, LeaseState lease, int hop, Verdict grounds, boolean repeat) {
     ChannelFacts channel = c.channelOf(lease, hop);
     if (repeat && isOwed(lease, hop, grounds)) {
-      c.port.send(new LeaseToChannel.PayoutOwed(channel.id()));
+      long silentSince =
+          lease.inFlight.repaying
+              ? c.delays.silentSince(channel.peer(), lease.since())
+              : c.height();
+      c.port.send(new LeaseToChannel.PayoutOwed(channel.id(), silentSince));
       if (!isAway(c, channel)) {
         lease.wakeBy(channel.awayFrom(c.resumedAt(), c.margins.window()));
       }

@@ -25,6 +25,7 @@ final class LeaseContext extends MachineContext {
   final Agenda agenda;
   final UnseenStatuses unseen;
   final ShelvedLeases shelved = new ShelvedLeases();
+  final RestingLeases resting = new RestingLeases();
   final LeaseTotals totals;
   final StaleProxies stale = new StaleProxies();
   final FastHandOffs fastHandOffs = new FastHandOffs();
@@ -83,6 +84,7 @@ final class LeaseContext extends MachineContext {
       Repayments.onLoad(lease, this::removalsIn, params);
       HandOffsUnderWay.onLoad(this, lease);
       shelved.take(this, lease);
+      resting.remove(address);
     }
     return lease;
   }

@@ -14,6 +14,9 @@ final class LeaseInFlight {
   /** Whether it stays in memory while its proxies are removed; see {@link Repayments}. */
   boolean repaying;
 
+  /** Whether it has been advanced since it was read or woken, and so knows its next visit. */
+  boolean isAdvanced;
+
   /** Whether an end's contract has heard of the pot, and needs nothing of the steps that repay. */
   boolean contractKnowsOfPot;
 

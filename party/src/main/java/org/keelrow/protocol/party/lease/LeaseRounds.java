@@ -172,15 +172,8 @@ final class LeaseRounds {
     Reminders.advance(c, lease, repeat);
   }
 
-  /**
-   * Whether a round may only be waiting in this node's mail, or in that of one of these. Once it is
-   * old, only a peer that is far behind and still reading is spared a repeat.
-   */
   static boolean waitsInAQueue(LeaseContext c, LeaseState lease, List<Integer> parties) {
-    long lately = c.height() - c.margins.repeatWait();
-    return lease.since() > lately
-        ? c.credit.waitsForAny(Credit.Subject.lease(lease.address), parties) || c.mailWaited() > 0
-        : parties.stream().anyMatch(party -> c.credit.isStillReading(party, lately));
+    return c.delays.servesRound(Credit.Subject.lease(lease.address), lease.since(), parties);
   }
 
   private static boolean waitsOnTheLeft(LeaseContext c, LeaseState lease) {

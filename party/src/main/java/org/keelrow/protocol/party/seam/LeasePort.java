@@ -19,6 +19,9 @@ public interface LeasePort {
   /** Whether a neighbour is there, and has been heard every two windows for so many blocks. */
   boolean hasStayed(int neighbour, long blocks);
 
+  /** When a mass exit's repayments in a channel last took a step here, or waited to take one. */
+  long repaymentsMovedAt(int channel);
+
   boolean hasContractStatusesWaiting();
 
   /** Has a contract take in what the blocks so far say of it, before this machine reads it. */

@@ -23,8 +23,12 @@ public sealed interface LeaseToChannel {
   /** The neighbour has cheated, so the channel is claimed and no other follows from it. */
   record CheatCaught(int channel, String reason) implements LeaseToChannel {}
 
-  /** The neighbour owes this hub a payout, and has not made it at once. */
-  record PayoutOwed(int channel) implements LeaseToChannel {}
+  /**
+   * The neighbour owes this hub a payout, and has not made it at once.
+   *
+   * @param silentSince the present height, unless it has left its node's asks unanswered since then
+   */
+  record PayoutOwed(int channel, long silentSince) implements LeaseToChannel {}
 
   /**
    * The neighbour is away, and the ledger has the verdict for this proxy.

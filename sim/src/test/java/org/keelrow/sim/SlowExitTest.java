@@ -1,0 +1,174 @@
+package org.keelrow.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.keelrow.sim.SlowExit.WINDOW;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.message.ChannelMessage;
+import org.keelrow.protocol.message.CreditMessage;
+
+/** No wait in an exit makes work, and none goes on without end. */
+class SlowExitTest {
+  private static final int TRADER = 0;
+
+  /** A block of the slow hub's time then has 100 steps, and a small exit takes it about 15. */
+  private static final double SLOW = 10;
+
+  private record Work(long blocks, long messages, long reads, long writes) {}
+
+  @Test
+  void atATenthOfTheSpeedAnExitNeedsAtMostHalfAsMuchWorkAgain() {
+    Work fast = workWithStepsOf(0.5);
+    Work slow = workWithStepsOf(5);
+
+    assertThat(slow.blocks).as("so that the waits run out").isGreaterThan(WINDOW / 3);
+    assertThat(slow.messages).isLessThanOrEqualTo(fast.messages * 3 / 2);
+    assertThat(slow.reads).isLessThanOrEqualTo(fast.reads * 3 / 2);
+    assertThat(slow.writes).isLessThanOrEqualTo(fast.writes * 3 / 2);
+  }
+
+  private static Work workWithStepsOf(double ticks) {
+    SlowExit exit = new SlowExit(40, 1600);
+    exit.world.host(exit.payer).stepTicks = ticks;
+    long reads = sum(exit, disk -> disk.reads);
+    long writes = sum(exit, disk -> disk.writes);
+    exit.leaveTheDeadHub();
+    long blocks = exit.blocksToRepay();
+    return new Work(
+        blocks,
+        exit.letters.size(),
+        sum(exit, disk -> disk.reads) - reads,
+        sum(exit, disk -> disk.writes) - writes);
+  }
+
+  private static long sum(SlowExit exit, ToLongFunction<Disk> count) {
+    return exit.world.hosts.stream().map(host -> host.keepers.disk).mapToLong(count).sum();
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0, SLOW})
+  void aLostProposalIsMadeGoodSoonAfterTheHubHasCaughtUp(double ticks) {
+    SlowExit whole = small(ticks);
+    whole.leaveTheDeadHub();
+    long usual = whole.blocksToRepay();
+
+    SlowExit exit = small(ticks);
+    List<ChannelMessage.Propose> sent = new ArrayList<>();
+    exit.world.wires.gates.add(
+        letter ->
+            letter.from() != TRADER
+                || !(letter.message() instanceof ChannelMessage.Propose proposal)
+                || (sent.add(proposal) && sent.size() > 1));
+    exit.leaveTheDeadHub();
+
+    assertThat(exit.blocksToRepay()).isLessThanOrEqualTo(usual + 8);
+    assertThat(
+            sent.stream().filter(one -> one.proposal().equals(sent.getFirst().proposal())).count())
+        .isBetween(1L, 2L);
+  }
+
+  @Test
+  void whatWaitedInALateHubIsRepaidByTheCopyThatTakesOver() {
+    SlowExit exit = small(SLOW);
+    Host hub = exit.world.host(exit.payer);
+    exit.leaveTheDeadHub();
+    assertThat(exit.world.runUntil(WINDOW, () -> exit.hasSaidLate(exit.payer))).isTrue();
+    hub.stepTicks = 0;
+    hub.startTwin();
+    hub.stopTwin();
+
+    assertThat(exit.blocksToRepay()).isBetween(1L, WINDOW / 3L);
+    assertThat(hub.events())
+        .filteredOn(event -> event.kind() == Event.Kind.HANDED_OFF)
+        .map(Event::subject)
+        .hasSameSizeAs(hub.leases())
+        .doesNotHaveDuplicates();
+  }
+
+  /**
+   * Its silence, the claim on the pot and the withdrawal each take a window. They begin with the
+   * first ask that it does not answer, which a late neighbour gets every sixth block.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 12, 14, 16, 40})
+  void aNeighbourThatSaysItIsLateAndDiesIsCollectedFromInThreeWindows(int blocks) {
+    SlowExit exit = withANeighbourThatOnlySaysItIsLate();
+    exit.world.run(blocks);
+    assertThat(exit.hasSaidLate(TRADER)).isEqualTo(blocks > 0);
+    exit.world.host(TRADER).kill();
+
+    assertThat(isCollectedWithin(exit, 3 * WINDOW + WINDOW / 3)).isTrue();
+    assertThat(exit.channel(exit.payer, TRADER).isUsable()).isTrue();
+  }
+
+  @Test
+  void aNeighbourThatSaysItIsLateForEverGainsAtMostTwoWindows() {
+    SlowExit exit = withANeighbourThatOnlySaysItIsLate();
+    exit.world.run(3 * WINDOW / 2);
+    assertThat(isPinged(exit)).isFalse();
+    exit.world.run(WINDOW / 2 + 1);
+
+    assertThat(isPinged(exit)).isTrue();
+    assertThat(isCollectedWithin(exit, 3 * WINDOW + WINDOW / 6)).isTrue();
+  }
+
+  @Test
+  void leasesThatRestAreStillWokenWhenTheirChannelIsClaimed() {
+    SlowExit exit = withANeighbourThatOnlySaysItIsLate();
+    exit.world.run(WINDOW / 2);
+    long reads = exit.world.host(exit.payer).keepers.disk.reads;
+    exit.world.run(WINDOW / 3);
+    assertThat(exit.world.host(exit.payer).keepers.disk.reads).isEqualTo(reads);
+
+    exit.clients.ask(
+        exit.payer, new Command.CloseChannel(exit.channel(exit.payer, TRADER).id(), ""));
+    exit.world.run(2);
+    assertThat(exit.world.host(exit.payer).keepers.disk.reads).isGreaterThan(reads);
+  }
+
+  private static SlowExit small(double ticks) {
+    SlowExit exit = new SlowExit(10, 500);
+    exit.world.host(exit.payer).stepTicks = ticks;
+    return exit;
+  }
+
+  private static SlowExit withANeighbourThatOnlySaysItIsLate() {
+    SlowExit exit = new SlowExit(4, 120);
+    Wires wires = exit.world.wires;
+    wires.gates.add(
+        letter -> {
+          if (letter.from() == TRADER && letter.message() instanceof CreditMessage.Grant grant) {
+            var late =
+                new CreditMessage.Grant(
+                    grant.role(), grant.bulk(), grant.askedAt(), CreditMessage.LATE);
+            exit.world.clock.after(
+                1, () -> wires.deliver(new Wires.Letter(TRADER, letter.to(), late)));
+          }
+          return letter.from() != TRADER;
+        });
+    exit.leaveTheDeadHub();
+    assertThat(exit.world.runUntil(WINDOW, () -> exit.isRepaid(exit.payer, exit.sender))).isTrue();
+    // It would claim the pots after a window, which ends their leases' wait.
+    exit.world.host(exit.sender).kill();
+    return exit;
+  }
+
+  private static boolean isPinged(SlowExit exit) {
+    return exit.letters.stream()
+        .anyMatch(
+            letter -> letter.to() == TRADER && letter.message() instanceof ChannelMessage.Ping);
+  }
+
+  private static boolean isCollectedWithin(SlowExit exit, long blocks) {
+    int channel = exit.channel(exit.payer, TRADER).id();
+    return exit.world.runUntil(
+        blocks, () -> exit.world.host(exit.payer).withdrawnAlone(channel) > 0);
+  }
+}
