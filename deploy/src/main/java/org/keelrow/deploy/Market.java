@@ -31,6 +31,10 @@ public record Market(
   /** A small machine's core is full when its traders are an end of so many updates a second. */
   private static final int ENDS_A_CORE = 1000;
 
+  public Market withHubNodes(int count) {
+    return new Market(hubs, traders, count, traderNodes, ratePpm, balance, deposit, hubDeposit);
+  }
+
   /** The names of the hubs' processes. Hubs and traders never share one. */
   public List<String> nodesOfHubs() {
     return IntStream.range(0, hubNodes).mapToObj(this::hubNode).toList();

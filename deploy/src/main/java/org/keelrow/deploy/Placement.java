@@ -99,7 +99,7 @@ public final class Placement {
       int keeperCount,
       List<String> hubNodes,
       List<String> traderNodes) {
-    this(all, replicaCount, keeperCount, hubNodes, traderNodes, _ -> 1, 0);
+    this(all, replicaCount, keeperCount, hubNodes, traderNodes, _ -> 1, 0, Set.of());
   }
 
   /**
@@ -109,6 +109,7 @@ public final class Placement {
    * @param keeperCount how many keepers each node has
    * @param load how much work a node has, in any unit
    * @param updates how many the whole network is to carry in a second
+   * @param left working machines that get no node, as {@link HubMachines} names them
    */
   public Placement(
       List<Machine> all,
@@ -117,7 +118,8 @@ public final class Placement {
       List<String> hubNodes,
       List<String> traderNodes,
       ToLongFunction<String> load,
-      double updates) {
+      double updates,
+      Set<Machine> left) {
     nodes.addAll(hubNodes);
     nodes.addAll(traderNodes);
     this.keeperCount = keeperCount;
@@ -128,7 +130,7 @@ public final class Placement {
       replicas.add(seat(machine, "ledger-" + replicas.size(), Kind.REPLICA));
     }
     loads = nodes.stream().map(load::applyAsLong).toList();
-    placeNodes(load);
+    placeNodes(load, working.stream().filter(machine -> !left.contains(machine)).toList());
     // An update has two ends, and no hub sees it.
     ends = new double[working.size()];
     long ofTraders = traderNodes.stream().mapToLong(load).sum();
@@ -139,10 +141,10 @@ public final class Placement {
   }
 
   /** Machines of one size are taken in order, so that the sites take turns. */
-  private void placeNodes(ToLongFunction<String> load) {
+  private void placeNodes(ToLongFunction<String> load, List<Machine> hosts) {
     List<Machine> largestFirst =
         IntStream.range(0, nodes.size())
-            .mapToObj(i -> working.get(i % working.size()))
+            .mapToObj(i -> hosts.get(i % hosts.size()))
             .sorted(Comparator.comparingInt(Machine::cores).reversed())
             .collect(Collectors.toCollection(ArrayList::new));
     List<String> busiestFirst =
@@ -187,9 +189,9 @@ public final class Placement {
 
   /**
    * Gives each of these nodes a standby, for as long as there are machines for that: with no
-   * replica, none of these nodes, and room for a second node. The emptiest are taken first. A
-   * network that is as small as it can be gets none. With several sites, a standby is in another
-   * site than its node, and may share any machine there that has the memory.
+   * replica, none of these nodes, and room for a second node. The emptiest are taken first, and of
+   * those the largest. A network that is as small as it can be gets none. With several sites, a
+   * standby is in another site than its node, and may share any machine there that has the memory.
    */
   public void addStandbys(List<String> wanting) {
     List<Machine> free = new ArrayList<>(spare);
@@ -198,7 +200,7 @@ public final class Placement {
             .map(this::machineOf)
             .collect(Collectors.toSet()));
     free.removeIf(machine -> machine.memoryMb() < STANDBY_MACHINE_MB || nodesOn(machine) > 1);
-    free.sort(Comparator.comparingLong(this::nodesOn));
+    free.sort(Comparator.comparingLong(this::nodesOn).thenComparingInt(one -> -one.cores()));
     boolean hasSites = hasSites();
     for (String node : wanting) {
       (hasSites ? inAnotherSite(machineOf(node), free) : free.stream().findFirst())

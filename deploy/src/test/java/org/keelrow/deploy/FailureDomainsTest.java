@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -40,7 +41,8 @@ class FailureDomainsTest {
     int keepers = domains.usualKeepers();
     int traders = Math.max(1, Placement.working(hosts, replicas, keepers).size() / 2 - 1);
     List<String> names = IntStream.range(0, traders).mapToObj(i -> "traders-" + i).toList();
-    Placement placement = new Placement(hosts, replicas, keepers, HUBS, names, _ -> 1, updates);
+    Placement placement =
+        new Placement(hosts, replicas, keepers, HUBS, names, _ -> 1, updates, Set.of());
     placement.addStandbys(HUBS);
     return placement;
   }

@@ -186,7 +186,8 @@ class PlacementTest {
             market.nodesOfHubs(),
             market.nodesOfTraders(),
             name -> market.coresWantedBy(name, updates),
-            updates);
+            updates,
+            Set.of());
 
     assertThat(placement.machineOf(node)).isEqualTo(machines.get(5));
   }
@@ -200,7 +201,14 @@ class PlacementTest {
     List<String> nodes = IntStream.range(0, 20).mapToObj(i -> "node-" + i).toList();
     Placement placement =
         new Placement(
-            machines, 3, 4, nodes, List.of(), node -> nodes.indexOf(node) < 2 ? 500 : 100, 0);
+            machines,
+            3,
+            4,
+            nodes,
+            List.of(),
+            node -> nodes.indexOf(node) < 2 ? 500 : 100,
+            0,
+            Set.of());
 
     assertThat(placement.keepers().stream().map(keeper -> placement.machineOf(keeper.name())))
         .contains(placement.machineOf("node-0"))
@@ -231,7 +239,8 @@ class PlacementTest {
             IntStream.range(0, hubs).mapToObj(i -> "hubs-" + i).toList(),
             IntStream.range(0, traders).mapToObj(i -> "traders-" + i).toList(),
             _ -> 1,
-            updates);
+            updates,
+            Set.of());
 
     assertThat(placement.keepers())
         .extracting(keeper -> placement.machineOf(keeper.name()))

@@ -113,7 +113,8 @@ public final class DrillCommand implements Callable<Integer> {
         names = "--hub-share",
         paramLabel = "X",
         defaultValue = "0.5",
-        description = "The part of the machines that hosts hubs (default: ${DEFAULT-VALUE}).")
+        description =
+            "The part of the machines for hubs and their keepers (default: ${DEFAULT-VALUE}).")
     double hubShare;
   }
 

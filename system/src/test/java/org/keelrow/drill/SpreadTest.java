@@ -113,6 +113,24 @@ class SpreadTest {
   }
 
   @Test
+  void hubsLeaveOneCoreMachinesToKeepersIfTheLargerOnesAreEnough(@TempDir Path folder) {
+    List<Machine> machines =
+        IntStream.range(0, 23)
+            .mapToObj(i -> Machine.parse("host-" + i, i < 12 ? 4 : 1, i < 12 ? 16 : 4))
+            .toList();
+    Market market =
+        new Market(ScenarioFile.parse(SCENARIO.replace("hubs = 8", "hubs = 40"), "spread", 1));
+
+    List<String> processes = new Spread(market, machines, 0.8).write(folder);
+
+    assertThat(processes)
+        .filteredOn(line -> line.startsWith("hubs-"))
+        .hasSizeGreaterThanOrEqualTo(4)
+        .allMatch(line -> line.matches(".* host-([3-9]|1[01]):.*"));
+    assertThat(processes).filteredOn(line -> line.startsWith("traders-")).hasSize(4);
+  }
+
+  @Test
   void theHubThatEveryOpenCrossesHasTheFirstMachineToItself(@TempDir Path folder) {
     String scenario =
         """

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.cli.text.Dollars;
 import org.keelrow.cli.text.Failure;
@@ -17,6 +18,7 @@ import org.keelrow.cli.text.Table;
 import org.keelrow.deploy.Blueprint;
 import org.keelrow.deploy.Blueprint.Server;
 import org.keelrow.deploy.FailureDomains;
+import org.keelrow.deploy.HubMachines;
 import org.keelrow.deploy.Inventory;
 import org.keelrow.deploy.Layout;
 import org.keelrow.deploy.Machine;
@@ -66,7 +68,7 @@ public final class PlanCommand implements Runnable {
   @Option(
       names = "--hubs-per-process",
       paramLabel = "N",
-      description = "Default: so that hubs take half of the machines")
+      description = "Default: so that hubs take half of the machines, or only the larger of those")
   private int hubsPerProcess;
 
   @Option(
@@ -168,16 +170,16 @@ public final class PlanCommand implements Runnable {
       FailureDomains domains = new FailureDomains(machines);
       int replicas = requireNonNullElse(givenReplicas, domains.usualReplicas());
       int keepers = requireNonNullElse(givenKeepers, domains.usualKeepers());
-      Market market = market(Placement.working(machines, replicas, keepers).size());
+      Market even = market(Placement.working(machines, replicas, keepers).size());
+      Placement first = place(machines, replicas, keepers, even, Set.of());
+      Set<Machine> left =
+          hubsPerProcess == 0 && tradersPerProcess == 0
+              ? HubMachines.toLeave(
+                  even.nodesOfHubs().stream().map(first::machineOf).toList(), hubs, true)
+              : Set.of();
+      Market market = even.withHubNodes(even.hubNodes() - left.size());
       Placement placement =
-          new Placement(
-              machines,
-              replicas,
-              keepers,
-              market.nodesOfHubs(),
-              market.nodesOfTraders(),
-              node -> market.coresWantedBy(node, updates),
-              updates);
+          left.isEmpty() ? first : place(machines, replicas, keepers, market, left);
       placement.addStandbys(market.nodesOfHubs());
       Params usual = Params.DEFAULT;
       Blueprint blueprint =
@@ -222,6 +224,19 @@ public final class PlanCommand implements Runnable {
     } catch (IllegalArgumentException e) {
       throw Failure.usage(String.valueOf(e.getMessage()));
     }
+  }
+
+  private Placement place(
+      List<Machine> machines, int replicas, int keepers, Market market, Set<Machine> left) {
+    return new Placement(
+        machines,
+        replicas,
+        keepers,
+        market.nodesOfHubs(),
+        market.nodesOfTraders(),
+        node -> market.coresWantedBy(node, updates),
+        updates,
+        left);
   }
 
   /** It is never that of an earlier plan, whose network may still run. */

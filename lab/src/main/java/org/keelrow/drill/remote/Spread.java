@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.keelrow.deploy.Blueprint;
 import org.keelrow.deploy.DeployException;
 import org.keelrow.deploy.FailureDomains;
+import org.keelrow.deploy.HubMachines;
 import org.keelrow.deploy.Machine;
 import org.keelrow.deploy.Placement;
 import org.keelrow.drill.crew.Drivers;
@@ -28,10 +29,10 @@ import org.keelrow.net.PlainFiles;
 import org.keelrow.rig.Reachable;
 
 /**
- * Lays a market out over machines, with one node on each working machine. Parties are spread by
- * their contracts and the machines' cores, and a hub that an act names has a node to itself, as
- * every hub has if there are enough. Even and odd traders never share one, which keeps the two ends
- * of every contract apart. Standbys take the last machines.
+ * Lays a market out over machines, with one node at most on each working machine. Parties are
+ * spread by their contracts and the machines' cores, and a hub that an act names has a node to
+ * itself, as every hub has if there are enough. Even and odd traders never share one, which keeps
+ * the two ends of every contract apart. Standbys take the last machines.
  */
 public final class Spread {
   /**
@@ -43,6 +44,7 @@ public final class Spread {
   /** At the other hubs of a path through such a one. */
   private static final int NEIGHBOUR_WEIGHT = 2;
 
+  private static final String SHARED = "hubs-";
   private static final String APART_FILE = "apart.txt";
 
   private final Market market;
@@ -51,7 +53,7 @@ public final class Spread {
   private final Map<String, Long> load = new HashMap<>();
   private final Placement placement;
 
-  /** Hubs get about {@code hubShare} of the working machines, and traders the rest. */
+  /** Hubs and keepers get about {@code hubShare} of the working machines, and traders the rest. */
   public Spread(Market market, List<Machine> machines, double hubShare) {
     this.market = market;
     this.partyLoads = partyLoads();
@@ -71,14 +73,26 @@ public final class Spread {
       throw new DeployException("That leaves fewer than two machines for the traders.");
     }
     // Which nodes get the large machines follows from an even deal. They then take more parties.
-    Placement even = place(machines, working - forTraders, forTraders, _ -> 1);
+    Placement first = place(machines, working - forTraders, forTraders, _ -> 1, Set.of());
+    Set<Machine> left =
+        HubMachines.toLeave(
+            hosts.stream()
+                .filter(node -> node.startsWith(SHARED))
+                .distinct()
+                .map(first::machineOf)
+                .toList(),
+            market.roster().hubs() - named,
+            false);
+    int hubNodes = working - forTraders - left.size();
+    Placement even = place(machines, hubNodes, forTraders, _ -> 1, left);
     Set<String> dealt = Set.copyOf(hosts);
     this.placement =
         place(
             machines,
-            working - forTraders,
+            hubNodes,
             forTraders,
-            node -> dealt.contains(node) ? even.machineOf(node).cores() : 1);
+            node -> dealt.contains(node) ? even.machineOf(node).cores() : 1,
+            left);
     placement.addStandbys(standbys.stream().map(hosts::get).toList());
     if (placement.nodes(Map.of()).stream().filter(node -> node.standby() != null).count()
         < standbys.size()) {
@@ -106,7 +120,11 @@ public final class Spread {
   }
 
   private Placement place(
-      List<Machine> machines, int forHubs, int forTraders, ToIntFunction<String> cores) {
+      List<Machine> machines,
+      int forHubs,
+      int forTraders,
+      ToIntFunction<String> cores,
+      Set<Machine> left) {
     hosts.clear();
     load.clear();
     placeHubs(forHubs, cores);
@@ -124,14 +142,15 @@ public final class Spread {
         hubNodes,
         hosts.stream().skip(market.roster().hubs()).distinct().toList(),
         this::loadOf,
-        market.scenario().phases().stream().mapToDouble(Phase::updates).max().orElse(0));
+        market.scenario().phases().stream().mapToDouble(Phase::updates).max().orElse(0),
+        left);
   }
 
   private void placeHubs(int processes, ToIntFunction<String> cores) {
     Set<Integer> named = market.scenario().namedHubs();
     boolean roomy = processes >= market.roster().hubs();
     List<String> shared =
-        IntStream.range(0, processes - named.size()).mapToObj(i -> "hubs-" + i).toList();
+        IntStream.range(0, processes - named.size()).mapToObj(i -> SHARED + i).toList();
     for (int hub = 0; hub < market.roster().hubs(); hub++) {
       host(roomy || named.contains(hub) ? "hub-" + hub : leastLoaded(shared, cores));
     }
