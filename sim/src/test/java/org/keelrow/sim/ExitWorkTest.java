@@ -328,22 +328,53 @@ class ExitWorkTest {
   }
 
   @Tag(SMALL_BOOK)
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void afterAFullBlockAFewRemovalsWaitForTheNextAndNoLonger(boolean nextIsFull) {
+  @Test
+  void aFewRemovalsThatAreAllOfTheirChannelsWaitForNoLaterBlock() {
+    openFromEachEvenTraderToTheNext(2 * PAIRS, LEFT_HUB, RIGHT_HUB);
     closeChannelsOfTheDeadHub();
-    parties.watcher = this::count;
     parties.rush = true;
     run(1);
 
-    assertThat(work.getOrDefault("versions", 0.0)).isZero();
+    assertThat(events(LEFT_HUB, Event.Kind.UNLOCKED)).isEqualTo(book);
+  }
+
+  @Tag(SMALL_BOOK)
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void inARushAFewRemovalsWaitForTheRestOfTheirChannelsAndNoLonger(boolean lastIsFull) {
+    leaveWithHalfOfEachChannelStillToCome();
+    run(3);
+
+    assertThat(events(LEFT_HUB, Event.Kind.UNLOCKED)).isZero();
+    closeChannel(RIGHT_HUB);
+    parties.settle();
+    parties.watcher = this::count;
+    parties.rush = lastIsFull;
+    run(1);
+    assertThat(work.get("versions")).isEqualTo(TRADERS);
+    assertThat(events(LEFT_HUB, Event.Kind.UNLOCKED)).isEqualTo(2 * book);
+  }
+
+  @Tag(SMALL_BOOK)
+  @Test
+  void theyWaitForPotsThatNeverComeOnlyForASixthOfAWindow() {
+    leaveWithHalfOfEachChannelStillToCome();
+    run(1);
     parties.get(LEFT_HUB).party().onCommand(0, "", new Command.Summarise(false));
     Summary summary = (Summary) parties.flush(LEFT_HUB).confirmations().getFirst().reply();
     assertThat(summary.height()).as("the totals lack some pots").isLessThan(parties.height());
 
-    parties.rush = nextIsFull;
-    run(1);
-    assertRepaidWithOneEventEach();
+    run(parties.network.params().window() / 6);
+    assertThat(events(LEFT_HUB, Event.Kind.UNLOCKED)).isEqualTo(book);
+  }
+
+  private void leaveWithHalfOfEachChannelStillToCome() {
+    openInEachPair(1, book, RIGHT_HUB, DEAD_HUB, LEFT_HUB);
+    run(2 * parties.network.params().window());
+    parties.stop(DEAD_HUB);
+    closeChannel(LEFT_HUB);
+    parties.settle();
+    parties.rush = true;
   }
 
   @Test

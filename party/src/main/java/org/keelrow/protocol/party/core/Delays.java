@@ -11,7 +11,7 @@ import java.util.List;
  * holds up only mail for the one who stretches it. See journal/no-wait-makes-work.md.
  */
 public final class Delays {
-  /** A neighbour may put off a few pots for two blocks, and then needs one to answer. */
+  /** Outside a rush a neighbour may put off a pot for two blocks, and needs one to answer. */
   private static final int LEAST_BLOCKS = 3;
 
   /** An ask, and the ping that follows it, take up to so many blocks to show who is late. */

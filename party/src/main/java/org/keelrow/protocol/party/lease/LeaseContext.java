@@ -43,7 +43,12 @@ final class LeaseContext extends MachineContext {
     this.port = port;
     store = setup.store();
     overQuota = setup.overQuota();
-    unseen = new UnseenStatuses(account, removal -> Repayments.inItsTurn(this, removal));
+    unseen =
+        new UnseenStatuses(
+            account,
+            margins.versionWait(),
+            (neighbour, gone) -> ComingPots.areExpected(this, store, neighbour, gone),
+            removal -> Repayments.inItsTurn(this, removal));
     LeaseIndex preload = setup.leaseIndex();
     totals = preload == null ? new LeaseTotals(params, store) : preload.totals;
     agenda = preload == null ? new Agenda() : preload.agenda();
