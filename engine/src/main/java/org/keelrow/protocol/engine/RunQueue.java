@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Input, which somebody waits for, is due when it arrives. The backlog, which blocks and bulk
  * requests bring, is due no sooner than twice as long after its last run as that took. So it has a
  * third of the time against endless input, and all of the time that is to spare. Within the backlog
- * a mass exit's hand-offs go first, and then the other work on the ledger's statuses and leases. If
- * a third of the time has not cleared its repayments in some seconds, it gets four fifths.
+ * a mass exit's hand-offs go first, and then the other work on the ledger's statuses and leases.
+ * Once any party has not cleared its repayments in some seconds, the backlog gets four fifths until
+ * all have. See journal/lanes-in-an-exit.md.
  */
 final class RunQueue<M extends RunQueue.Member> {
   /** A turn is kept short, because what is saved meanwhile waits for its end. */
@@ -27,7 +28,7 @@ final class RunQueue<M extends RunQueue.Member> {
   /** A run that was held up for longer, as by a pause, does not keep the backlog out for longer. */
   private static final long LONGEST_RUN_NANOS = Duration.ofMillis(50).toNanos();
 
-  /** A node that keeps up with an exit ends each block's repayments well within this. */
+  /** A party that keeps up with an exit ends each block's repayments well within this. */
   static final long LATE_NANOS = Duration.ofSeconds(4).toNanos();
 
   /** A party, as far as the order of work goes. */
@@ -35,6 +36,7 @@ final class RunQueue<M extends RunQueue.Member> {
     private boolean inputQueued;
     private boolean backlogQueued;
     private boolean queuedToRepay;
+    private long repayingSince;
 
     /** Whether it is queued with only chores, behind others' repayments. */
     private boolean putOff;
@@ -72,9 +74,9 @@ final class RunQueue<M extends RunQueue.Member> {
   private long entries;
   private long backlogDue;
 
-  // When a spell of repaying began, and its latest run. A rest of over SLACK_NANOS ends one.
-  private long repayingSince;
-  private long repaidAt = Long.MIN_VALUE / 2;
+  // Whether this spell of repaying has had a late party. A rest of over SLACK_NANOS ends one.
+  private boolean fellBehind;
+  private long repaidAt;
   private int repayersQueued;
 
   RunQueue(Work<M> work, LongSupplier clock, BooleanSupplier mustBacklogWait) {
@@ -101,8 +103,9 @@ final class RunQueue<M extends RunQueue.Member> {
     }
     if (member.backlogQueued && !member.queuedToRepay && member.isRepaying()) {
       member.queuedToRepay = true;
+      member.repayingSince = now();
       if (repayersQueued++ == 0 && now() - repaidAt > SLACK_NANOS) {
-        repayingSince = now();
+        fellBehind = false;
       }
     }
   }
@@ -174,7 +177,8 @@ final class RunQueue<M extends RunQueue.Member> {
     member.backlogQueued = false;
     member.putOff = false;
     boolean repays = member.queuedToRepay;
-    boolean late = repayersQueued > 0 && began - repayingSince > LATE_NANOS;
+    fellBehind |= repays && began - member.repayingSince > LATE_NANOS;
+    boolean late = fellBehind && repayersQueued > 0;
     long due = Math.min(backlogDue, began);
     work.run(party, true);
     long now = now();

@@ -111,6 +111,40 @@ class RunQueueTest {
   }
 
   @Test
+  void partiesThatEachKeepUpGetAThirdThoughTheirShardNeverRests() {
+    Fake trader = withInput(1_000_000);
+    repaying(1000);
+    for (int second = 0; second < 20; second++) {
+      repaying(3333);
+      int inputs = trader.inputs;
+      runFor(1000 * MS);
+      assertThat(inputs - trader.inputs).isGreaterThan(6_000);
+    }
+  }
+
+  @Test
+  void afterOneLatePartyAllRepaymentsGoFirstUntilNoneIsLeft() {
+    for (int i = 0; i < 400; i++) {
+      repaying(40);
+    }
+    Fake trader = withInput(1_000_000);
+    runFor(RunQueue.LATE_NANOS);
+    Fake newcomer = repaying(20_000);
+    for (int second = 0; second < 2; second++) {
+      int inputs = trader.inputs;
+      runFor(1000 * MS);
+      assertThat(inputs - trader.inputs).isBetween(1_900, 2_100);
+    }
+
+    runFor(2000 * MS);
+    assertThat(newcomer.backlog).isZero();
+    repaying(20_000);
+    int inputs = trader.inputs;
+    runFor(1000 * MS);
+    assertThat(inputs - trader.inputs).isGreaterThan(6_000);
+  }
+
+  @Test
   void choresGiveWayToRepaymentsForSecondsButNotForEver() {
     repaying(1_000_000);
     Fake sweeper = withBacklog(1, false);
