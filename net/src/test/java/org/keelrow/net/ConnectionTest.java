@@ -1,5 +1,6 @@
 package org.keelrow.net;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.AbstractByteBufAllocator;
@@ -9,7 +10,10 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
 
@@ -78,6 +82,46 @@ class ConnectionTest {
     }
     assertThat(given[0]).isEqualTo(5_000_000);
     assertThat(connection.queuedBytes()).isZero();
+  }
+
+  @Test
+  void smallFramesThatAreGatheredLeaveInOneWriteAndLargeOnesDoNotWait() {
+    var channel = new EmbeddedChannel();
+    channel.freezeTime();
+    var connection =
+        new Connection(
+            channel,
+            Fingerprint.of(new byte[Fingerprint.BYTES]),
+            Greeting.own(),
+            (_, _) -> {},
+            anyShare(),
+            new Liveness());
+    connection.gatherFor(Duration.ofMillis(300));
+
+    for (int frame = 0; frame < 3; frame++) {
+      connection.send(new byte[96]);
+      assertThat(writtenAfter(channel, 99)).isEmpty();
+    }
+    assertThat(writtenAfter(channel, 3)).containsExactly(300);
+
+    connection.send(new byte[96]);
+    connection.send(new byte[9996]);
+    assertThat(writtenAfter(channel, 0)).containsExactly(10_100);
+
+    connection.gatherFor(Duration.ZERO);
+    connection.send(new byte[96]);
+    assertThat(writtenAfter(channel, 0)).containsExactly(100);
+  }
+
+  private static List<Integer> writtenAfter(EmbeddedChannel channel, long millis) {
+    channel.runPendingTasks();
+    channel.advanceTimeBy(millis, MILLISECONDS);
+    channel.runPendingTasks();
+    List<Integer> sizes = new ArrayList<>();
+    for (ByteBuf bytes; (bytes = channel.readOutbound()) != null; bytes.release()) {
+      sizes.add(bytes.readableBytes());
+    }
+    return sizes;
   }
 
   private static final class SmallBuffers extends AbstractByteBufAllocator {

@@ -319,7 +319,7 @@ final class Shard {
 
     @Override
     public Parcel parcel() {
-      return outlets.outbound.new Parcel();
+      return outlets.outbound.new Parcel(outlets.saver::gapWhenBehindNanos);
     }
 
     @Override

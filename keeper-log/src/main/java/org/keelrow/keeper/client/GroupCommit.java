@@ -94,6 +94,10 @@ final class GroupCommit {
     pace.onSaved(tookNanos);
   }
 
+  synchronized long gapWhenBehindNanos() {
+    return pace.gapWhenBehindNanos();
+  }
+
   /** Returns how long it may take. */
   private synchronized long beginGathering() {
     if (atWork) {

@@ -114,6 +114,9 @@ public interface KeeperLog extends AutoCloseable {
   /** Whether even its quickest saves have lately been slow, as they are if keepers are distant. */
   boolean areKeepersFar();
 
+  /** The time between commits while a node's only core stays behind with its work, or else 0. */
+  long gapWhenBehindNanos();
+
   /** Whether two keepers say that the node has stored too much, so that it should open nothing. */
   boolean isOverQuota();
 

@@ -57,9 +57,26 @@ class CommitPaceTest {
   void aSingleCoreAlsoBacksOffWhileItIsBehindWithItsOwnWork() {
     pace = new CommitPace(1, 0);
     behind = true;
-    assertThat(settledCommitsInASecond(MILLI)).isBetween(17, 18);
+    assertThat(commitsInASecondAfter(4, MILLI)).isBetween(4, 5);
+    assertThat(pace.gapWhenBehindNanos()).isBetween(240 * MILLI, 250 * MILLI);
     behind = false;
-    assertThat(longAfterCommitsInASecond(MILLI)).isEqualTo(143);
+    assertThat(commitsInASecondAfter(9, MILLI)).isEqualTo(143);
+    assertThat(pace.gapWhenBehindNanos()).isZero();
+  }
+
+  @Test
+  void slowSavesNeitherLengthenThatGapNorKeepItLong() {
+    pace = new CommitPace(1, 0);
+    pace.onSaved(MILLI);
+    commitsInASecondAfter(9, 200 * MILLI);
+    assertThat(pace.gapWhenBehindNanos()).isZero();
+
+    behind = true;
+    commitsInASecondAfter(4, 200 * MILLI);
+    behind = false;
+
+    assertThat(commitsInASecondAfter(9, 200 * MILLI)).isBetween(16, 18);
+    assertThat(pace.gapWhenBehindNanos()).isZero();
   }
 
   @Test
@@ -76,6 +93,13 @@ class CommitPaceTest {
       commitsInASecond(30 * MILLI);
     }
     assertThat(commitsInASecond(30 * MILLI)).isEqualTo(143);
+  }
+
+  private int commitsInASecondAfter(int seconds, long saveNanos) {
+    for (int second = 0; second < seconds; second++) {
+      commitsInASecond(saveNanos);
+    }
+    return commitsInASecond(saveNanos);
   }
 
   private int longAfterCommitsInASecond(long saveNanos) {
