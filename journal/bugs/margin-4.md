@@ -5,7 +5,7 @@ matured, the close-out paid only the stake of $600,000.
 
 **Cause.** A portfolio keeps a month's last curve price until the month matures, whatever values are posted.
 
-**Fix.** The publisher's node posts such a month with each later day's curve of its index, at the average that its values give. It uses only values that count, so that no slip in one is sealed into a curve.
+**Fix.** The publisher's node posts such a month with each later day's curve of its index, at the average that its values give. It uses only values that count, and [none that has been corrected](appraiser-1.md).
 That mends signed portfolios too, with no new rule. [The decision](../left-out-months.md) has the other options.
 
 **Cost.** One more fixing for an index each day. The price lags the index by a day if values and curves are posted together.

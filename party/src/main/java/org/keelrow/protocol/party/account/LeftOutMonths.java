@@ -166,7 +166,8 @@ final class LeftOutMonths {
 
   /**
    * The average of a month's weekdays by the values that count, with the latest for each that has
-   * none. Null unless one of them has come to count after a height.
+   * none. One that has been revised is left out, though it counts until its revision does. Null
+   * unless one of them has come to count after a height.
    */
   private @Nullable Long byItsValues(Price price, long correction, long after) {
     YearMonth month = price.month();
@@ -181,15 +182,14 @@ final class LeftOutMonths {
       }
       List<Posting> postings =
           fixings.postings(curves.publisher(), price.index(), price.unit(), (int) day.toEpochDay());
-      Posting counted =
-          day.toEpochDay() > date ? null : Posting.counted(postings, correction, fixings.height());
-      if (counted == null) {
+      Posting last = day.toEpochDay() > date || postings.isEmpty() ? null : postings.getLast();
+      if (last == null || last.height() + correction > fixings.height()) {
         missing++;
-      } else if (counted.value().isPresent()) {
-        latest = counted.value().getAsLong();
+      } else if (last.value().isPresent()) {
+        latest = last.value().getAsLong();
         sum += latest;
         days++;
-        isNews |= counted.height() + correction > after;
+        isNews |= last.height() + correction > after;
       }
     }
     return isNews ? Math.max(1, (sum + missing * latest) / (days + missing)) : null;

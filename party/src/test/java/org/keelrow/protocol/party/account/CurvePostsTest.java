@@ -147,6 +147,27 @@ class CurvePostsTest {
   }
 
   @Test
+  void aValueThatHasBeenCorrectedIsNotSealedThoughItStillCounts() {
+    value(JUNE_3, 21_000);
+    value(JUNE_3 + 1, 25_000);
+    pass(DAY);
+    value(JUNE_3 + 1, 21_000);
+    curve(JUNE_3 + 2, cape(JULY, 20_000));
+    pass(CORRECTION);
+    assertThat(counted(cape(JUNE, 0))).isEqualTo(21_000_00);
+  }
+
+  @Test
+  void aCurveThatIsPostedAgainAfterSuchACorrectionNamesThePriceThatHasTheSlip() {
+    value(JUNE_3, 25_000);
+    pass(DAY);
+    curve(JUNE_3 + 1, cape(JULY, 20_000));
+    value(JUNE_3, 20_000);
+    assertThatThrownBy(() -> curve(JUNE_3 + 1, cape(JULY, 20_000)))
+        .hasMessageContainingAll("C5TC for 2030-06", "$25,000.00", "back to $20,000.00");
+  }
+
+  @Test
   void aPriceThatThePublisherGaveStandsThroughItsDayAndAnotherIndexsCurves() {
     value(JUNE_3, 21_000);
     curve(JUNE_3, cape(JUNE, 24_000));
