@@ -22,7 +22,10 @@ an upgrade keeps the version that it first had.
 |---|---|
 | The first that has any month with lots | In a portfolio of two indexes, the daily one still closes the weekly one at a known price. |
 | The first by which every month with lots is posted anew | One lot in a far month that curves have dropped would hold up the rest, whose margin covers two days. |
-| **The first by which every index is posted anew, for a month with lots** | Chosen. |
+| The first by which every index is posted anew, for a month with lots | Built first. It has the same fault if an index's only lots are in a dropped month, and [every month is dropped when it ends](bugs/appraiser-2.md). |
+| The same, but not waiting for a month that has ended | It leaves the far month's case. |
+| The first by which every index is posted anew, for any month at all | The publisher would choose how many months the ledger must read. |
+| **The first by which every index is posted anew, for any of the terms' months** | Chosen. A month that its own index's curve leaves out closes at its last price, as the reference says. |
 
 The wait ends after eight days, which covers a weekly index with a holiday. Without an end, an index that is no longer posted would keep the others unmargined until their last month. The closing still begins
 with the first seal of any index, so the time to meet a call is as it was.

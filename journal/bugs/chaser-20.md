@@ -10,4 +10,4 @@
 
 **Left.** A signed `portfolio.1` keeps its rule. Another index's seals still keep a portfolio open for trades, at a margin that goes by its own index's last prices.
 
-**Tests.** `PortfolioRulesTest.theSecondVersionClosesOutOnlyAtACurveThatHasItsMonths` and `itWaitsEightDaysForThatCurve`, and the simulator's model with the mutation `portfolio-5-any-curve`.
+**Tests.** `PortfolioRulesTest.theSecondVersionClosesOutOnlyAtACurveThatHasItsIndex` and `itWaitsEightDaysForThatCurve`, and the simulator's model with the mutation `portfolio-5-any-curve`.

@@ -1,8 +1,7 @@
 package org.keelrow.rules;
 
-import static java.util.stream.Collectors.groupingBy;
-
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.rules.Margin;
@@ -76,18 +75,14 @@ record MarginCalls(PortfolioTerms terms, PortfolioState state, PortfolioPrices p
     if (terms.version() == 1) {
       return closingAt;
     }
+    Map<Integer, Long> priced = new HashMap<>();
     long all = closingAt;
-    for (List<Lots.Slot> index :
-        state.lots().bySlot().keySet().stream().collect(groupingBy(Lots.Slot::index)).values()) {
-      long priced = closingAt + terms.patience();
-      long matured = 0;
-      for (Lots.Slot slot : index) {
-        priced = Math.min(priced, prices.firstToPrice(slot, closingAt));
-        matured = Math.max(matured, prices.maturity(slot, height));
-      }
-      all = Math.max(all, Math.min(priced, matured));
+    for (Lots.Slot slot : state.lots().bySlot().keySet()) {
+      long seal =
+          priced.computeIfAbsent(slot.index(), index -> prices.firstToPrice(index, closingAt));
+      all = Math.max(all, Math.min(seal, prices.maturity(slot, height)));
     }
-    return all;
+    return Math.min(all, closingAt + terms.patience());
   }
 
   private Margin.Call call(long at, Amounts shortfalls, long height) {

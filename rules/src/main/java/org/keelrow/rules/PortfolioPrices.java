@@ -121,10 +121,19 @@ public final class PortfolioPrices {
     return month(slot).price(curve, height);
   }
 
-  /** The first seal from a height on whose own curve has the month, or else the largest long. */
-  long firstToPrice(Lots.Slot slot, long from) {
-    Long posted = month(slot).posted.higherKey(curves.lastBefore(from));
-    return posted == null ? Long.MAX_VALUE : curves.firstFrom(posted);
+  /**
+   * The first seal from a height on whose own curve has the index, or else the largest long. Any of
+   * the terms' months will do, since curves drop those that have ended or are far off.
+   */
+  long firstToPrice(int index, long from) {
+    long before = curves.lastBefore(from);
+    long first = Long.MAX_VALUE;
+    for (int month = 0; month < terms.months(); month++) {
+      if (month(new Lots.Slot(index, month)).posted.higherKey(before) instanceof Long posted) {
+        first = Math.min(first, curves.firstFrom(posted));
+      }
+    }
+    return first;
   }
 
   /** No honest end signs for a month with no price, so that counts as 0. */

@@ -39,7 +39,9 @@ class PortfolioRulesTest {
   private static final PortfolioTerms TERMS =
       new PortfolioTerms(
           PUBLISHER,
-          List.of(new PortfolioTerms.Index("C5TC", LotUnit.DAY, 200_000)),
+          List.of(
+              new PortfolioTerms.Index("C5TC", LotUnit.DAY, 200_000),
+              new PortfolioTerms.Index("P5TC", LotUnit.DAY, 200_000)),
           JUNE,
           3,
           1000,
@@ -117,12 +119,11 @@ class PortfolioRulesTest {
   }
 
   @Test
-  void theSecondVersionClosesOutOnlyAtACurveThatHasItsMonths() {
+  void theSecondVersionClosesOutOnlyAtACurveThatHasItsIndex() {
     carryOut(trade(0, 10, PRICE));
     curve(30, PRICE * 85 / 100);
     book.reach(54);
     post("P5TC/F", Curves.dateOf(JUNE), PRICE, "day/F");
-    post("C5TC/F", Curves.dateOf(JUNE.plusMonths(1)), PRICE, "day/F");
     post(Curves.SEAL, Curves.SEAL_DATE, 1, Curves.SEAL_UNIT);
     book.reach(99);
     assertThat(margin().maturity()).isEqualTo(58);
@@ -135,6 +136,23 @@ class PortfolioRulesTest {
     assertThat(margin().value()).isEqualTo(-30_000_00);
     assertThat(underTheSecond().value()).isEqualTo(-40_000_00);
     assertThat(underTheSecond().maturity()).isEqualTo(104);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0", "2"})
+  void aLotInAMonthThatItsIndexsCurvesHaveDroppedHoldsUpNoCloseOut(int dropped) {
+    post("P5TC/F", Curves.dateOf(JUNE.plusMonths(dropped)), PRICE, "day/F");
+    curve(14, PRICE);
+    book.reach(18);
+    carryOut(trade(0, 10, PRICE));
+    carryOut(
+        PortfolioOrder.trading(new PortfolioTrade("", new Lots.Slot(1, dropped), 1, 1, PRICE)));
+    for (long height = 30; height < 400; height += DAY) {
+      curve(height, PRICE * 85 / 100);
+      post("P5TC/F", Curves.dateOf(JUNE.plusMonths(1)), PRICE, "day/F");
+    }
+    assertThat(underTheSecond().closedOut()).isTrue();
+    assertThat(underTheSecond().maturity()).isEqualTo(30 + DAY + 4);
   }
 
   @Test

@@ -88,11 +88,10 @@ final class PortfolioModel {
     for (int index = 0; index < terms.indexes().size(); index++) {
       boolean isOpen = false;
       boolean isPosted = false;
-      for (Lots.Slot slot : book.lots.keySet()) {
-        if (slot.index() == index) {
-          isOpen |= !isFinal(slot, seal);
-          isPosted |= postings(slot, seal).anyMatch(one -> one.height() > before);
-        }
+      for (int month = 0; month < terms.months(); month++) {
+        var slot = new Lots.Slot(index, month);
+        isOpen |= book.lots.containsKey(slot) && !isFinal(slot, seal);
+        isPosted |= postings(slot, seal).anyMatch(one -> one.height() > before);
       }
       if (isOpen && !isPosted) {
         return false;
