@@ -4,6 +4,7 @@ import static org.keelrow.api.sheet.Wording.like;
 
 import com.google.common.base.CharMatcher;
 import java.text.Normalizer;
+import java.time.DayOfWeek;
 import java.time.LocalDate;
 import java.time.Month;
 import java.time.YearMonth;
@@ -13,6 +14,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a cell stands to its row's {@link Meaning}. A form that is missing here is {@link #UNKNOWN},
@@ -40,6 +42,14 @@ enum Fit {
   private static final Predicate<String> OF_MONTHS = like(".*(months|tenor|length|duration)");
   private static final Predicate<String> OF_BOUNDS =
       like(".*(start|begin|from|first|end|until|last(?!up|mod)|expir|maturity).*");
+  private static final Predicate<String> OF_STARTS = like(".*(start|begin|from|first).*");
+  private static final Predicate<String> OF_ENDS =
+      like(
+          "(.*(period|contract|delivery|pricing|averaging|settlement|date))?(end|until|to|through)(date|day)?");
+  private static final Predicate<String> OF_EXPIRIES = like(".*(lasttrad|expir|maturity).*|ltd");
+  private static final Predicate<String> OF_OTHER_SIDES =
+      like("(counterparty|cpty|cp|client|customer|(other)?party)(name|id|code)?");
+  private static final Predicate<String> OF_SIDES = like("(buyer|seller)(name|id|code)?");
 
   static Fit of(boolean agrees) {
     return agrees ? AGREES : DIFFERS;
@@ -57,8 +67,10 @@ enum Fit {
     Fit named = ofPeriods(cell, meaning);
     if (named != UNKNOWN) {
       return named;
-    } else if (isName(cell, meaning.index()) || isName(cell, meaning.counterparty())) {
+    } else if (isName(cell, meaning.index())) {
       return AGREES;
+    } else if (isName(cell, meaning.counterparty())) {
+      return ofCounterparty(heading, meaning.position());
     }
     Fit size = meaning.position() == null ? UNKNOWN : meaning.position().fit(row, heading, cell);
     Fit length = meaning.period() == null ? UNKNOWN : ofLength(heading, words, meaning.period());
@@ -71,6 +83,13 @@ enum Fit {
         .filter(_ -> meaning.unit() != null)
         .map(unit -> of(unit == meaning.unit()))
         .orElse(UNKNOWN);
+  }
+
+  private static Fit ofCounterparty(String heading, @Nullable Position position) {
+    if (position != null && OF_SIDES.test(heading)) {
+      return of(heading.startsWith("seller") == position.buying());
+    }
+    return OF_OTHER_SIDES.test(heading) ? AGREES : UNKNOWN;
   }
 
   static boolean isName(String cell, String name) {
@@ -155,23 +174,41 @@ enum Fit {
   private static Fit ofDate(String heading, List<LocalDate> dates, Meaning meaning) {
     Period period = meaning.period();
     LocalDate day = meaning.day();
-    if (day != null && dates.contains(day)) {
+    boolean isTheDay = day != null && dates.contains(day);
+    if (period == null) {
+      return isTheDay ? AGREES : UNKNOWN;
+    }
+    boolean starts = OF_STARTS.test(heading);
+    boolean ends = OF_ENDS.test(heading);
+    // A running month's price from the curve's day, or up to it, is for a part of that month.
+    if (isTheDay && !((starts || ends) && period.all().contains(YearMonth.from(day)))) {
       return AGREES;
-    } else if (period == null) {
-      return UNKNOWN;
     }
     YearMonth last = period.all().getLast();
-    // A day before a curve's is more likely that of an old file, unless its heading says otherwise.
-    Predicate<LocalDate> bounds =
-        date ->
-            (date.equals(period.first().atDay(1))
-                    || (YearMonth.from(date).equals(last)
-                        && date.getDayOfMonth() >= LATE_IN_A_MONTH))
-                && (day == null || date.isAfter(day) || OF_BOUNDS.test(heading));
-    if (dates.stream().anyMatch(bounds)) {
-      return AGREES;
+    boolean isLate = false;
+    for (LocalDate date : dates) {
+      // A day before a curve's is more likely an old file's, unless its heading says otherwise.
+      if (day != null && !date.isAfter(day) && !OF_BOUNDS.test(heading)) {
+        continue;
+      }
+      YearMonth month = YearMonth.from(date);
+      if (!ends && month.equals(period.first()) && hasNoWeekday(month.atDay(1), date)) {
+        return AGREES;
+      } else if (!starts && month.equals(last) && date.getDayOfMonth() >= LATE_IN_A_MONTH) {
+        if (OF_EXPIRIES.test(heading)
+            || hasNoWeekday(date.plusDays(1), last.plusMonths(1).atDay(1))) {
+          return AGREES;
+        }
+        isLate |= !date.equals(day);
+      }
     }
     LocalDate nextEnd = last.plusMonths(1).atDay(LATE_IN_A_MONTH);
-    return day != null || dates.stream().noneMatch(nextEnd::isAfter) ? DIFFERS : UNKNOWN;
+    // A late day may be the last before holidays, which only the user knows.
+    return isLate || (day == null && dates.stream().anyMatch(nextEnd::isAfter)) ? UNKNOWN : DIFFERS;
+  }
+
+  private static boolean hasNoWeekday(LocalDate from, LocalDate before) {
+    return from.datesUntil(before)
+        .allMatch(day -> day.getDayOfWeek().compareTo(DayOfWeek.FRIDAY) > 0);
   }
 }

@@ -38,10 +38,17 @@ final class OtherCells {
       like("(trade|deal|entry|booking|execution)(date|time)|(created|updated)(at|on)?|timestamp");
   private static final Predicate<String> FIGURE = like("[-+−(]?\\$?\\d[\\d.,'’\\h]*+%?\\)?");
 
-  /** A remark that says only that the trade is done, and how. */
+  private static final Predicate<String> OF_REMARKS =
+      like("(broker|trader|trade|deal|desk)?(comment|note|remark|memo|description|confirmation)s?");
+  private static final Predicate<String> SAYS_NOTHING = like("n a|none");
+
+  /**
+   * As a remark, it says only that the trade is done, and how. Elsewhere it may be an unwind that
+   * is.
+   */
   private static final Predicate<String> SAYS_DONE =
       like(
-          "n a|none|ok|(agreed|checked|confirmed|done|traded|executed|booked)"
+          "ok|(agreed|checked|confirmed|done|traded|executed|booked)"
               + "( (by|via|on) (phone|voice|e ?mail|chat|screen|broker))?");
 
   /**
@@ -175,7 +182,10 @@ final class OtherCells {
             || OF_NAMES.test(column.heading)
             || isFigure(column, cell)
             || (OF_TIMES.test(column.heading) && Dates.isDateOrTime(cell))
-            || (cell.length() <= LONGEST_WORDS && !cell.contains("?") && SAYS_DONE.test(words)));
+            || (cell.length() <= LONGEST_WORDS
+                && !cell.contains("?")
+                && (SAYS_NOTHING.test(words)
+                    || (OF_REMARKS.test(column.heading) && SAYS_DONE.test(words)))));
   }
 
   private SheetException differs(Row row, Column column, Meaning meaning) {

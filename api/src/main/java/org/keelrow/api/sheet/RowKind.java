@@ -34,7 +34,7 @@ final class RowKind {
           + "|approved|verified|validated|valid|ok|amend(ed|ment)?|modif(y|ied)|newt|modi|corr";
   private static final String FORWARD =
       "forwards?|fwd|ffa|swaps?|futures?|outright|freight|agreement|otc|dry|wet|tanker|container"
-          + "|cash|settled";
+          + "|cash( settled)?";
 
   /** How a trade was done, which a column such as Transaction Type may give. */
   private static final String DEALT = "|trade?|deal|0|n|block|bilateral|voice|screen|hedge|";
@@ -56,6 +56,10 @@ final class RowKind {
   private static final Predicate<String> SAYS_OPTION =
       like(".*\\b(options?|opt|calls?|puts?|swaption|straddle|strangle|collar)\\b.*");
   private static final Predicate<String> DEAD_FLAG = like("(is)?(" + DEAD + ")" + FLAG);
+  private static final Predicate<String> LIVE_FLAG = like("(is)?(live|active)" + FLAG);
+  private static final Predicate<String> CHOSEN_FLAG =
+      like("(is)?(approved?|valid|included?)" + FLAG);
+  private static final Predicate<String> SAYS_NO = like(NO);
   private static final Predicate<String> SAYS_YES = like(YES + "|" + DEAD);
 
   private static final String NOT_LIVE =
@@ -110,13 +114,9 @@ final class RowKind {
         new Rule(STATUS, like(LIVE + alsoUsual).or(SAYS_DEAD), NOT_LIVE),
         new Rule(EVENT, onlyWords(LIVE + DEALT + FORWARD + alsoUsual).or(SAYS_DEAD), NOT_LIVE),
         new Rule(DEAD_FLAG, like(NO).or(SAYS_YES), "is not yes or no"),
+        new Rule(LIVE_FLAG, like(YES), like(NO).or(SAYS_DEAD), "says that it is not live"),
         new Rule(
-            like("(is)?(live|active)" + FLAG),
-            like(YES),
-            like(NO).or(SAYS_DEAD),
-            "says that it is not live"),
-        new Rule(
-            like("(is)?(approved?|valid|included?)" + FLAG),
+            CHOSEN_FLAG,
             like(YES),
             like("n|no|f|false|0"),
             "says to leave it out; delete the row",
@@ -154,12 +154,15 @@ final class RowKind {
   /**
    * A column's rules, the doubts that it can raise, and the cells that have passed both. Most
    * columns have few different ones.
+   *
+   * @param needsYes whether a row is live only if it is ticked there, so that a blank says no
    */
   private record Guard(
       int place,
       String name,
       List<Rule> rules,
       List<Sign> signs,
+      boolean needsYes,
       Set<Doubt> doubts,
       Set<String> passed) {
     /** A yes or a tick says what its heading says. */
@@ -168,7 +171,8 @@ final class RowKind {
       if (SAYS_YES.test(words)) {
         raised.addAll(Doubt.raisedBy(name));
       }
-      if (signs.stream().anyMatch(sign -> sign.cell.test(words))) {
+      if (signs.stream().anyMatch(sign -> sign.cell.test(words))
+          || (needsYes && (Wording.isBlank(cell) || SAYS_NO.test(words)))) {
         raised.add(Doubt.CANCELLED);
       }
       raised.retainAll(doubts);
@@ -206,7 +210,8 @@ final class RowKind {
       if (!layout.reads(name) || layout.labels().contains(name)) {
         List<Rule> rules = all.stream().filter(rule -> rule.column.test(heading)).toList();
         List<Sign> signs = SIGNS.stream().filter(sign -> sign.column.test(heading)).toList();
-        guards.put(place, new Guard(place, name, rules, signs, doubts, new HashSet<>()));
+        boolean needsYes = LIVE_FLAG.or(CHOSEN_FLAG).test(heading);
+        guards.put(place, new Guard(place, name, rules, signs, needsYes, doubts, new HashSet<>()));
       }
     }
     statuses = header.placesOf(STATUS.or(EVENT));
@@ -245,7 +250,7 @@ final class RowKind {
     Map<Guard, Doubt> doubted = new TreeMap<>(Comparator.comparingInt(Guard::place));
     for (Guard guard : guards.values()) {
       String cell = row.cellAt(guard.place);
-      if (Wording.isBlank(cell) || guard.passed.contains(cell)) {
+      if ((Wording.isBlank(cell) && !guard.needsYes) || guard.passed.contains(cell)) {
         continue;
       }
       String words = words(cell);

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.LocalDate;
+import java.time.YearMonth;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -15,6 +17,10 @@ import org.keelrow.api.v1.Forward;
 
 /** What the columns that a file is not read by do to their rows. */
 class GuardsTest {
+  private static final Period MARCH = new Period(YearMonth.of(2027, 3), 1);
+  private static final Meaning PURCHASE =
+      Meaning.ofTrade("C5", "bob", MARCH, new Position(true, Forward.Unit.TONNE, List.of(100L)));
+
   private static List<Row> rows(Kind kind, String text) {
     var layout = new Layout(kind, List.of("id", "price"), List.of(), List.of("price"));
     var vessels = new Accepted(Set.of(), Set.of(), Set.of("size=capesize"));
@@ -120,6 +126,77 @@ class GuardsTest {
     row(Kind.INSTRUCTIONS, heading, same).mustMean(meaning);
     assertThatThrownBy(() -> row(Kind.INSTRUCTIONS, heading, other).mustMean(meaning))
         .hasMessageContaining("'" + other + "'");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "start_date,2027-03-22,2027-03-01",
+    "Pricing From,2027-03-31,2027-03-01",
+    "end_date,2027-03-20,2027-03-31",
+    "To,2027-03-01,2027-03-31",
+    "von,2027-03-22,2027-03-01",
+    "Last Trading Day,2027-03-19,2027-03-24"
+  })
+  void aPartOfAMonthIsNotTakenForTheWhole(String heading, String part, String whole) {
+    var price = Meaning.ofCurvePrice("C5", MARCH, LocalDate.of(2027, 1, 8), Forward.Unit.TONNE);
+    for (Meaning meaning : List.of(PURCHASE, price)) {
+      row(Kind.TRADES, heading, whole).mustMean(meaning);
+      assertThatThrownBy(() -> row(Kind.TRADES, heading, part).mustMean(meaning))
+          .hasMessageContaining(part);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"from", "End Date"})
+  void aRunningMonthsPriceDoesNotBeginOrEndOnTheCurvesDay(String heading) {
+    var price = Meaning.ofCurvePrice("C5", MARCH, LocalDate.of(2027, 3, 9), Forward.Unit.TONNE);
+    row(Kind.INSTRUCTIONS, "Calendar Date", "2027-03-09").mustMean(price);
+    assertThatThrownBy(() -> row(Kind.INSTRUCTIONS, heading, "2027-03-09").mustMean(price))
+        .hasMessageContaining("does not fit");
+  }
+
+  @Test
+  void aMonthMayBeGivenByItsFirstAndLastWeekdays() {
+    var august = Meaning.ofTrade("C5", "bob", new Period(YearMonth.of(2026, 8), 1), null);
+    row(Kind.TRADES, "start", "2026-08-03").mustMean(august);
+    row(Kind.TRADES, "end", "2026-10-30")
+        .mustMean(Meaning.ofTrade("C5", "bob", new Period(YearMonth.of(2026, 10), 1), null));
+    assertThatThrownBy(() -> row(Kind.TRADES, "start", "2026-08-04").mustMean(august))
+        .hasMessageContaining("2026-08-04");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "active,'',x",
+    "approved,-,✓",
+    "Include?,NULL,yes",
+    "approved,n/a,Y",
+    "cancel_request,confirmed,''",
+    "termination,agreed,none",
+    "unwind,done,n/a",
+    "event_type,settled,new",
+    "type,Settled,Cash-settled swap",
+    "buyer,bob,''",
+    "novated_from,bob,''",
+    "Counterparty Name,ann,bob",
+    "seller,ann,bob",
+    "Broker Notes,subs,agreed by phone"
+  })
+  void whatACellSaysGoesByItsHeading(String heading, String against, String usual) {
+    row(Kind.TRADES, heading, usual).mustMean(PURCHASE);
+    assertThatThrownBy(
+            () -> {
+              row(Kind.TRADES, heading, against).text("id");
+              row(Kind.TRADES, heading, against).mustMean(PURCHASE);
+            })
+        .hasMessageStartingWith("line 2, ");
+  }
+
+  @Test
+  void aRowThatIsCancelledNeedsNoTick() {
+    Row row = row(Kind.TRADES, "status,active", "void,");
+    assertThat(row.text("id")).isEqualTo("T1");
+    assertThat(row.isCancelled()).isTrue();
   }
 
   @Test
