@@ -14,6 +14,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.FixingBook;
 import org.keelrow.protocol.command.Command.PostCurve.Price;
@@ -83,7 +84,8 @@ final class LeftOutMonths {
       if (old.date < date
           && isLeftOut(price)
           && hasIndexOf(price)
-          && byItsValues(price, correction, old.height) instanceof Long value) {
+          && byItsValues(price, fixings.height() - correction, old.height - correction)
+              instanceof Long value) {
         restated.add(new Price(price.index(), price.unit(), price.month(), value));
       }
     }
@@ -100,29 +102,33 @@ final class LeftOutMonths {
     Curves.Seal base = curves.latest(seal -> seal.date() < date || seal.equals(counted));
     return standing.stream()
         .filter(old -> base == null || old.height > base.height())
-        .collect(
-            groupingBy(
-                old -> curves.firstFrom(old.height),
-                TreeMap::new,
-                Collectors.mapping(Standing::price, Collectors.toList())))
+        .collect(groupingBy(old -> curves.firstFrom(old.height), TreeMap::new, Collectors.toList()))
         .values()
         .stream()
         .flatMap(curve -> outliving(curve, base).stream())
-        .filter(
-            price -> !Long.valueOf(price.value()).equals(byItsValues(price, valuesCorrection, 0)))
-        .map(price -> words(price, before(price, base)))
+        .filter(old -> !isRestated(old, valuesCorrection))
+        .map(old -> words(old, before(old.price, base)))
         .toList();
   }
 
+  /** Whether it is what the values gave when it was posted, and none of them is revised since. */
+  private boolean isRestated(Standing old, long correction) {
+    return Long.valueOf(old.price.value())
+        .equals(byItsValues(old.price, old.height - correction, Long.MIN_VALUE));
+  }
+
   /** A curve that only adds other indexes or months to one of its date corrects nothing. */
-  private List<Price> outliving(List<Price> curve, Curves.@Nullable Seal base) {
-    if (curve.stream().noneMatch(this::hasIndexOf) && !isRenamed(curve, base)) {
+  private List<Standing> outliving(List<Standing> curve, Curves.@Nullable Seal base) {
+    List<Price> prices = curve.stream().map(Standing::price).toList();
+    if (prices.stream().noneMatch(this::hasIndexOf) && !isRenamed(prices, base)) {
       return List.of();
     }
-    boolean overlaps = !curve.stream().allMatch(this::isLeftOut);
+    boolean overlaps = !prices.stream().allMatch(this::isLeftOut);
     return curve.stream()
-        .filter(this::isLeftOut)
-        .filter(price -> before(price, base) instanceof Long was ? was != price.value() : overlaps)
+        .filter(old -> isLeftOut(old.price))
+        .filter(
+            old ->
+                before(old.price, base) instanceof Long was ? was != old.price.value() : overlaps)
         .toList()
         .reversed();
   }
@@ -153,23 +159,30 @@ final class LeftOutMonths {
         : null;
   }
 
-  private static String words(Price price, @Nullable Long before) {
-    return "%s for %s would stay at %s a lot, as in the curve that this corrects%s"
+  /** The price that it replaced may be a slip too, so the one before all corrections is named. */
+  private String words(Standing old, @Nullable Long before) {
+    Price price = old.price;
+    Long replaced = before(price, curves.latest(seal -> seal.height() < old.height));
+    String back =
+        Stream.of(replaced, before)
+            .filter(was -> was != null && was != price.value())
+            .distinct()
+            .map(Amounts::dollars)
+            .collect(Collectors.joining(", or further back to "));
+    return "%s for %s would stay at %s a lot, as in the curve that this corrects, unless a row %s"
         .formatted(
             price.index(),
             price.month(),
             Amounts.dollars(price.value()),
-            before == null
-                ? ", unless a row gives another price"
-                : ", unless a row puts it back to " + Amounts.dollars(before));
+            back.isEmpty() ? "gives another price" : "puts it back to " + back);
   }
 
   /**
-   * The average of a month's weekdays by the values that count, with the latest for each that has
-   * none. One that has been revised is left out, though it counts until its revision does. Null
-   * unless one of them has come to count after a height.
+   * The average of a month's weekdays by the values that were posted by a height, with the latest
+   * for each that has none. One that has been revised since is left out, though it counts until its
+   * revision does. Null unless one of them was posted after the other height.
    */
-  private @Nullable Long byItsValues(Price price, long correction, long after) {
+  private @Nullable Long byItsValues(Price price, long by, long after) {
     YearMonth month = price.month();
     long sum = 0;
     int days = 0;
@@ -183,13 +196,13 @@ final class LeftOutMonths {
       List<Posting> postings =
           fixings.postings(curves.publisher(), price.index(), price.unit(), (int) day.toEpochDay());
       Posting last = day.toEpochDay() > date || postings.isEmpty() ? null : postings.getLast();
-      if (last == null || last.height() + correction > fixings.height()) {
+      if (last == null || last.height() > by) {
         missing++;
       } else if (last.value().isPresent()) {
         latest = last.value().getAsLong();
         sum += latest;
         days++;
-        isNews |= last.height() + correction > after;
+        isNews |= last.height() > after;
       }
     }
     return isNews ? Math.max(1, (sum + missing * latest) / (days + missing)) : null;

@@ -168,6 +168,27 @@ class CurvePostsTest {
   }
 
   @Test
+  void aPriceThatTheNodeAddedIsNoDoubtThoughANewerValueHasComeToCount() {
+    value(JUNE_3, 21_000);
+    pass(DAY);
+    value(JUNE_3 + 1, 22_000);
+    pass(CORRECTION / 2);
+    curve(JUNE_3 + 1, cape(JULY, 20_000));
+    pass(CORRECTION / 2);
+    curve(JUNE_3 + 1, cape(JULY, 20_100));
+    pass(CORRECTION);
+    assertThat(counted(cape(JULY, 0))).isEqualTo(20_100_00);
+  }
+
+  @Test
+  void thePriceToPutBackIsFirstTheOneThatTheSlipReplaced() {
+    curve(MAY_30 + 1, cape(JULY, 25_000));
+    curve(MAY_30 + 1, cape(JULY, 16_100));
+    assertThatThrownBy(() -> curve(MAY_30 + 1, panamax(JULY, 16_100)))
+        .hasMessageContaining("back to $25,000.00, or further back to $20,000.00");
+  }
+
+  @Test
   void aPriceThatThePublisherGaveStandsThroughItsDayAndAnotherIndexsCurves() {
     value(JUNE_3, 21_000);
     curve(JUNE_3, cape(JUNE, 24_000));
