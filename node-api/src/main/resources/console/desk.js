@@ -22,7 +22,7 @@ const CALLS_SHOWN = 10;
 const OPEN_PHASES = ['INVITED', 'OPENING', 'LIVE', 'SETTLED', 'DISPUTED', 'FROZEN'];
 
 export const deskView = (party, place) => [
-  panel({ width: 'bare', content: () => Promise.all([calls(party), proposalsWarning(party)]) }),
+  panel({ width: 'bare', content: () => Promise.all([calls(party), proposalsWarning(party).catch((error) => warning(`The proposals cannot be read: ${error.message}`))]) }),
   panel({ width: 'bare', content: () => totals(party) }),
   approvals(party),
   positionsPanel(party, place, [

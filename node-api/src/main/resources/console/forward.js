@@ -90,8 +90,9 @@ function describeStep(contract, ask) {
   const terms = contract.terms.forward;
   const operation = ask.operation ?? {};
   if (ask.kind === 'SETTLE') {
+    // Only an ask that the node has made, and so given an id, has had its price worked out.
     const at = ask.price ? `, which is a price of ${price(ask.price, terms.unit)}`
-      : contract.market ? ", which takes all of one side's collateral or fits no single price"
+      : ask.id && contract.market ? ", which takes all of one side's collateral or fits no single price"
         : contract.margin ? ', beyond what has been paid' : '';
     return `Settle, with ${change(BigInt(ask.gain) * (contract.end === 'FIRST' ? 1n : -1n))} for you${at}`;
   }

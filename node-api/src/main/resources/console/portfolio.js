@@ -4,19 +4,25 @@ import { change, clock, dollars, percent, price, size, unitOf, words } from './f
 
 export const indexesOf = (terms) => terms.indexes.map((each) => each.name).join(', ');
 
-export const unitIn = (contract, index) => contract.terms.portfolio.indexes.find((each) => each.name === index).unit;
+const keyOf = (index) => index.replaceAll(/\s/g, '').toLowerCase();
+export const unitIn = (contract, index) => contract.terms.portfolio.indexes.find((each) => keyOf(each.name) === keyOf(index)).unit;
 
+const isMonth = (period) => /^\d{4}-\d\d$/.test(period);
+
+/** A request may name a quarter or a year, and leave the number of months at 0. */
 function span(first, months) {
+  if (months <= 1) return first;
+  if (!isMonth(first)) return `${months} months from ${first}`;
   const last = new Date(`${first}-01`);
   last.setUTCMonth(last.getUTCMonth() + months - 1);
-  return months === 1 ? first : `${first} to ${last.toISOString().slice(0, 7)}`;
+  return `${first} to ${last.toISOString().slice(0, 7)}`;
 }
 
 export function describeOrder(contract, { trade, top_up: topUp, waive }) {
   if (topUp) return 'Pay out the value, and bring both stakes to their targets';
   if (!trade) return waive ? 'Waive the margin until the next curve' : 'Go on at the latest curve';
   const unit = unitIn(contract, trade.index);
-  return `You ${trade.buyer === contract.end ? 'buy' : 'sell'} ${size(trade.lots, unit)} lots${trade.months > 1 ? ' a month' : ''}`
+  return `You ${trade.buyer === contract.end ? 'buy' : 'sell'} ${size(trade.lots, unit)} lots${trade.months > 1 || !isMonth(trade.month) ? ' a month' : ''}`
     + ` of ${trade.index} for ${span(trade.month, trade.months)} at ${price(trade.price, unit)} a ${unitOf(unit)}`
     + (trade.id && ` (${trade.id})`) + (waive ? ', and waive the margin until the next curve' : '');
 }

@@ -1,7 +1,7 @@
 // A request in words, for whoever must approve it.
 
 import { call } from './api.js';
-import { dollars, price, size, unitOf } from './format.js';
+import { dollars, percent, price, size, unitOf } from './format.js';
 import { describeAsk, nameOf, peerOf } from './forward.js';
 import { indexesOf } from './portfolio.js';
 
@@ -42,7 +42,7 @@ const ALONE = {
 };
 
 /** False for a command that has no sentence. `contract` is the one that it acts on, if any. */
-export function describeRequest(request, contract) {
+export async function describeRequest(request, contract) {
   const name = Object.keys(ALONE).find((each) => request[each]);
   if (name) return ALONE[name](request[name]);
   if (!contract) return false;
@@ -51,5 +51,6 @@ export function describeRequest(request, contract) {
   const ask = askOf(request, contract);
   const verb = request.decide ? `${request.decide.approve ? 'approve' : 'reject'} their ask` : 'ask';
   const limit = request.decide?.limit > 0 ? `, with a limit of ${dollars(request.decide.limit)}` : '';
-  return Boolean(ask) && `${on}, ${verb}: ${describeAsk(contract, ask)}${limit}`;
+  const rate = request.reroute?.accept_rate_ppm ? `, and pay the hubs up to ${percent(request.reroute.accept_rate_ppm)} a year` : '';
+  return Boolean(ask) && `${on}, ${verb}: ${describeAsk(contract, ask)}${limit}${rate}`;
 }

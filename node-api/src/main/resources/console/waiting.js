@@ -8,13 +8,13 @@ const LIMIT_MS = 5000;
 
 export const seesProposals = () => caller.isAtLeast('ADMIN');
 
-/** Each comes with the contract that it acts on, and with its sentence if it has one. */
+/** Each comes with the contract that it acts on, and with its sentence if it has one. Otherwise its fields are shown. */
 export async function proposalsOf(party) {
   if (!seesProposals()) return [];
   const { proposals } = await call('ListProposals', { party }, LIMIT_MS);
   return Promise.all(proposals.map(async (proposal) => {
     const contract = proposal.contract && await shared('GetContract', { party, id: proposal.contract }).catch(() => null);
     const request = proposal.request_json && JSON.parse(proposal.request_json);
-    return { ...proposal, contract, request, sentence: request && await describeRequest(request, contract) };
+    return { ...proposal, contract, request, sentence: request && await describeRequest(request, contract).catch(() => false) };
   }));
 }
