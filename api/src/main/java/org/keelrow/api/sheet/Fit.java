@@ -48,7 +48,8 @@ enum Fit {
           "(.*(period|contract|delivery|pricing|averaging|settlement|date))?(end|until|to|through)(date|day)?");
   private static final Predicate<String> OF_EXPIRIES = like(".*(lasttrad|expir|maturity).*|ltd");
   private static final Predicate<String> OF_OTHER_SIDES =
-      like("(counterparty|cpty|cp|client|customer|(other)?party)(name|id|code)?");
+      like(
+          "(counterparty|cpty|cp|client|customer|(other)?party)(name|id|code)?|(traded|dealt)?with");
   private static final Predicate<String> OF_SIDES = like("(buyer|seller)(name|id|code)?");
 
   static Fit of(boolean agrees) {
