@@ -168,7 +168,7 @@ final class LeftOutMonths {
             .filter(was -> was != null && was != price.value())
             .distinct()
             .map(Amounts::dollars)
-            .collect(Collectors.joining(", or further back to "));
+            .collect(Collectors.joining(", or to the earlier "));
     return "%s for %s would stay at %s a lot, as in the curve that this corrects, unless a row %s"
         .formatted(
             price.index(),

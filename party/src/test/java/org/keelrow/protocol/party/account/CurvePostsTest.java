@@ -185,7 +185,7 @@ class CurvePostsTest {
     curve(MAY_30 + 1, cape(JULY, 25_000));
     curve(MAY_30 + 1, cape(JULY, 16_100));
     assertThatThrownBy(() -> curve(MAY_30 + 1, panamax(JULY, 16_100)))
-        .hasMessageContaining("back to $25,000.00, or further back to $20,000.00");
+        .hasMessageContaining("back to $25,000.00, or to the earlier $20,000.00");
   }
 
   @Test
