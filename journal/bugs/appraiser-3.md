@@ -6,7 +6,7 @@
 
 **Fix.** A start agrees up to the period's first weekday, and an end from its last. Only an expiry or a last trading day agrees from the 20th. A running month that starts or ends on its curve's day does not fit.
 
-**Cost.** An end that holidays bring forward, such as 24 December, needs `--accept-word`, and is then listed as ignored.
+**Cost.** A bound that holidays move, such as 24 December, needs `--accept-word`, and is then listed as ignored. Any other day inside the period does not fit, so that option does not let it in.
 
 **Left.** The curve's own day still agrees under a heading that the reader does not know for a start or an end.
 

@@ -25,6 +25,9 @@ enum Fit {
   DIFFERS,
   UNKNOWN;
 
+  /** A month's first trading day is no later than this, even after Easter. */
+  private static final int EARLY_IN_A_MONTH = 5;
+
   /** A month's last trading day is no earlier than this, even in December. */
   private static final int LATE_IN_A_MONTH = 20;
 
@@ -186,26 +189,34 @@ enum Fit {
       return AGREES;
     }
     YearMonth last = period.all().getLast();
-    boolean isLate = false;
+    boolean isNear = false;
+    boolean isInside = false;
     for (LocalDate date : dates) {
       // A day before a curve's is more likely an old file's, unless its heading says otherwise.
       if (day != null && !date.isAfter(day) && !OF_BOUNDS.test(heading)) {
         continue;
       }
       YearMonth month = YearMonth.from(date);
-      if (!ends && month.equals(period.first()) && hasNoWeekday(month.atDay(1), date)) {
+      boolean early =
+          !ends && month.equals(period.first()) && date.getDayOfMonth() <= EARLY_IN_A_MONTH;
+      boolean late = !starts && month.equals(last) && date.getDayOfMonth() >= LATE_IN_A_MONTH;
+      if ((early && hasNoWeekday(month.atDay(1), date))
+          || (late
+              && (OF_EXPIRIES.test(heading)
+                  || hasNoWeekday(date.plusDays(1), last.plusMonths(1).atDay(1))))) {
         return AGREES;
-      } else if (!starts && month.equals(last) && date.getDayOfMonth() >= LATE_IN_A_MONTH) {
-        if (OF_EXPIRIES.test(heading)
-            || hasNoWeekday(date.plusDays(1), last.plusMonths(1).atDay(1))) {
-          return AGREES;
-        }
-        isLate |= !date.equals(day);
       }
+      isNear |= (early || late) && !isTheDay;
+      isInside |= (starts || ends) && period.all().contains(month);
+    }
+    // Holidays may move a bound that far, and only the user knows them.
+    if (isNear) {
+      return UNKNOWN;
     }
     LocalDate nextEnd = last.plusMonths(1).atDay(LATE_IN_A_MONTH);
-    // A late day may be the last before holidays, which only the user knows.
-    return isLate || (day == null && dates.stream().anyMatch(nextEnd::isAfter)) ? UNKNOWN : DIFFERS;
+    return isInside || day != null || dates.stream().noneMatch(nextEnd::isAfter)
+        ? DIFFERS
+        : UNKNOWN;
   }
 
   private static boolean hasNoWeekday(LocalDate from, LocalDate before) {

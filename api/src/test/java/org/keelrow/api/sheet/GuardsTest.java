@@ -155,6 +155,19 @@ class GuardsTest {
         .hasMessageContaining("does not fit");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "start,2027-03-22,does not fit",
+    "end,2027-03-12,does not fit",
+    "start,2027-03-02,--accept-word",
+    "end,2027-03-25,--accept-word"
+  })
+  void onlyABoundThatHolidaysCouldExplainMayBeAcceptedAsAWord(
+      String heading, String date, String said) {
+    assertThatThrownBy(() -> row(Kind.TRADES, heading, date).mustMean(PURCHASE))
+        .hasMessageContaining(said);
+  }
+
   @Test
   void aMonthMayBeGivenByItsFirstAndLastWeekdays() {
     var august = Meaning.ofTrade("C5", "bob", new Period(YearMonth.of(2026, 8), 1), null);
