@@ -13,6 +13,7 @@ import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.message.CreditMessage;
+import org.keelrow.protocol.message.Message;
 import org.keelrow.rules.BalanceRules;
 import org.keelrow.rules.BalanceTerms;
 
@@ -51,25 +52,29 @@ final class SlowExit {
     Schedule schedule = new Schedule(plan, null);
     world = schedule.world;
     clients = schedule.clients;
+    open(leases, 0);
+    world.run(2L * WINDOW);
+  }
+
+  /** A tenth of them, and at least one, begin with the payer. */
+  void open(int leases, long renewAt) {
     Blob terms = new BalanceTerms(new Amounts(100_00, 100_00), 2 * LEASE).toBlob();
-    Route beyond = new Route(List.of(sender, dead, payer), 0, 0, true);
-    Route behind = new Route(List.of(payer, sender, dead), 0, 0, true);
-    List<Clients.Request> opens =
-        IntStream.range(0, leases)
-            .mapToObj(
-                i ->
-                    clients.ask(
-                        i % traders,
-                        new Command.Open(
-                            (i + 1) % traders,
-                            BalanceRules.NAME,
-                            terms,
-                            "",
-                            i < leases / 10 ? behind : beyond)))
-            .toList();
+    Route beyond = new Route(List.of(sender, dead, payer), 0, renewAt, true);
+    Route behind = new Route(List.of(payer, sender, dead), 0, renewAt, true);
+    List<Clients.Request> opens = new ArrayList<>();
+    for (int i = 0; i < leases; i++) {
+      Route route = 10 * i < leases ? behind : beyond;
+      var open = new Command.Open((i + 1) % traders, BalanceRules.NAME, terms, "", route);
+      opens.add(clients.ask(i % traders, open));
+    }
     assertThat(world.runUntil(WINDOW, () -> opens.stream().allMatch(Clients.Request::isDone)))
         .isTrue();
-    world.run(2L * WINDOW);
+  }
+
+  long lettersToThePayer(Class<? extends Message> kind) {
+    return letters.stream()
+        .filter(letter -> letter.to() == payer && kind.isInstance(letter.message()))
+        .count();
   }
 
   void leaveTheDeadHub() {

@@ -5,16 +5,20 @@ import static org.keelrow.sim.SlowExit.WINDOW;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Event;
+import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.message.ChannelMessage;
 import org.keelrow.protocol.message.CreditMessage;
+import org.keelrow.protocol.message.LeaseMessage;
+import org.keelrow.protocol.message.Message;
 
-/** No wait in an exit makes work, and none goes on without end. */
+/** No wait for a slow party makes work, and none goes on without end. */
 class SlowExitTest {
   private static final int TRADER = 0;
 
@@ -32,6 +36,52 @@ class SlowExitTest {
     assertThat(slow.messages).isLessThanOrEqualTo(fast.messages * 3 / 2);
     assertThat(slow.reads).isLessThanOrEqualTo(fast.reads * 3 / 2);
     assertThat(slow.writes).isLessThanOrEqualTo(fast.writes * 3 / 2);
+  }
+
+  /** A trader proposes the removals, so here the hub waits for a proposal and not for an answer. */
+  @Test
+  void aHubNeitherPingsNorProposesToAnEndThatIsLate() {
+    SlowExit exit = new SlowExit(4, 1600);
+    exit.world.host(TRADER).stepTicks = 13;
+    exit.leaveTheDeadHub();
+
+    assertThat(exit.blocksToRepay()).isGreaterThan(WINDOW / 3 + 2);
+    assertThat(exit.letters)
+        .filteredOn(letter -> letter.to() == TRADER)
+        .map(Wires.Letter::message)
+        .doesNotHaveAnyElementsOfTypes(ChannelMessage.Ping.class, ChannelMessage.Propose.class);
+  }
+
+  @Test
+  void aClosedLeaseIsNotSentAgainToANeighbourThatIsLate() {
+    SlowExit exit = new SlowExit(4, 1);
+    // The close is slow at first, so that the hub is asked.
+    sayOnlyThatItIsLate(
+        exit,
+        exit.payer,
+        message -> message instanceof ChannelMessage || !exit.hasSaidLate(exit.payer));
+    exit.world.wires.readers.add(exit.letters::add);
+    Hash contract = exit.world.host(TRADER).contracts().getFirst().terms().address();
+    exit.clients.ask(TRADER, new Command.Settle(contract, 5L));
+    exit.world.runUntil(WINDOW, () -> exit.lettersToThePayer(LeaseMessage.Complete.class) > 0);
+    exit.world.run(4);
+
+    assertThat(exit.lettersToThePayer(LeaseMessage.Complete.class)).isEqualTo(1);
+    exit.world.run(2L * WINDOW);
+    assertThat(exit.lettersToThePayer(LeaseMessage.Complete.class)).isGreaterThan(1);
+  }
+
+  @Test
+  void aRenewalIsNotOfferedAgainToAHubThatHasSaidItIsLate() {
+    SlowExit exit = new SlowExit(4, 1);
+    exit.open(1, exit.world.height() + 3);
+    sayOnlyThatItIsLate(exit, exit.payer, message -> message instanceof LeaseMessage);
+    exit.world.wires.readers.add(exit.letters::add);
+    exit.world.run(WINDOW / 2);
+
+    assertThat(exit.lettersToThePayer(LeaseMessage.Offer.class)).isEqualTo(1);
+    exit.world.run(2L * WINDOW);
+    assertThat(exit.lettersToThePayer(LeaseMessage.Offer.class)).isGreaterThan(1);
   }
 
   private static Work workWithStepsOf(double ticks) {
@@ -141,23 +191,28 @@ class SlowExitTest {
 
   private static SlowExit withANeighbourThatOnlySaysItIsLate() {
     SlowExit exit = new SlowExit(4, 120);
-    Wires wires = exit.world.wires;
-    wires.gates.add(
-        letter -> {
-          if (letter.from() == TRADER && letter.message() instanceof CreditMessage.Grant grant) {
-            var late =
-                new CreditMessage.Grant(
-                    grant.role(), grant.bulk(), grant.askedAt(), CreditMessage.LATE);
-            exit.world.clock.after(
-                1, () -> wires.deliver(new Wires.Letter(TRADER, letter.to(), late)));
-          }
-          return letter.from() != TRADER;
-        });
+    sayOnlyThatItIsLate(exit, TRADER, _ -> true);
     exit.leaveTheDeadHub();
     assertThat(exit.world.runUntil(WINDOW, () -> exit.isRepaid(exit.payer, exit.sender))).isTrue();
     // It would claim the pots after a window, which ends their leases' wait.
     exit.world.host(exit.sender).kill();
     return exit;
+  }
+
+  private static void sayOnlyThatItIsLate(SlowExit exit, int party, Predicate<Message> withheld) {
+    Wires wires = exit.world.wires;
+    wires.gates.add(
+        letter -> {
+          if (letter.from() == party && letter.message() instanceof CreditMessage.Grant grant) {
+            var late =
+                new CreditMessage.Grant(
+                    grant.role(), grant.bulk(), grant.askedAt(), CreditMessage.LATE);
+            exit.world.clock.after(
+                1, () -> wires.deliver(new Wires.Letter(party, letter.to(), late)));
+            return false;
+          }
+          return letter.from() != party || !withheld.test(letter.message());
+        });
   }
 
   private static boolean isPinged(SlowExit exit) {

@@ -120,6 +120,38 @@ class LatePeersTest implements Credits.Owner {
     assertThat(asks).isBetween(4, 7);
   }
 
+  @Test
+  void aPeerStaysLateWithNoGapWhileItAnswersAsksOrPingsAndIsThenSilent() {
+    grants.put(END, CreditMessage.LATE);
+    assertThat(standings(30).subList(1, 30)).containsOnly(Credit.Standing.LATE);
+    assertThat(asks).isEqualTo(5);
+
+    grants.remove(END);
+    answersPings = true;
+    assertThat(standings(30)).containsOnly(Credit.Standing.LATE);
+
+    answersPings = false;
+    assertThat(standings(11)).endsWith(Credit.Standing.SILENT);
+    assertThat(account.blocksSilent(END)).isGreaterThanOrEqualTo(10);
+  }
+
+  @Test
+  void onlyAnAnswerToALaterAskShowsThatAPeerHasCaughtUp() {
+    assertThat(standings(2)).endsWith(Credit.Standing.CAUGHT_UP);
+    assertThat(account.standingOf(END, height)).isEqualTo(Credit.Standing.SILENT);
+    run(1);
+    assertThat(account.standingOf(END, height - 1)).isEqualTo(Credit.Standing.CAUGHT_UP);
+  }
+
+  private List<Credit.Standing> standings(int blocks) {
+    List<Credit.Standing> all = new ArrayList<>();
+    for (int block = 0; block < blocks; block++) {
+      all.add(account.standingOf(END, 0));
+      run(1);
+    }
+    return all;
+  }
+
   /** Mail about leases passes a queue of proposals, so an ask of that class would prove nothing. */
   @Test
   void proposalsAreRepeatedOnlyOnceTheirOwnQueueHasBeenReadPastThem() {

@@ -97,6 +97,22 @@ public final class Delays {
   }
 
   /**
+   * Whether any other removal, such as a close's, may lie unread here or at a neighbour that is
+   * known to be late. It asks nobody, since an ask that is delayed on its way slows opens.
+   */
+  public boolean servesRemoval(int neighbour, long since) {
+    return c.height() < since + c.margins.servedWait()
+        && (c.mailWaited() > 0 || c.credit.hasSaidItIsLate(neighbour));
+  }
+
+  /** Whether one of these says that it is late. A renewal has hours, so it can wait for that. */
+  public boolean servesRenewal(long since, List<Integer> parties) {
+    return c.height() < since + c.margins.servedWait()
+        && parties.stream()
+            .anyMatch(party -> c.credit.standingOf(party, since) == Credit.Standing.LATE);
+  }
+
+  /**
    * Whether a lease's round may only be waiting in this node's mail, or in that of one of these.
    * Once it is old, only a peer that is far behind and still reading is spared a repeat.
    */

@@ -302,8 +302,8 @@ public record Margins(Params params) {
   }
 
   /**
-   * The longest that a repayment waits in a queue, here or at a neighbour that says it is late,
-   * before it is treated as lost. Most of the patience with that neighbour is then still left.
+   * The longest that a repayment or renewal waits in a queue, here or at a peer that says it is
+   * late, before it is treated as lost. Most of the patience with that peer is then still left.
    */
   public long servedWait() {
     return Math.min(2L * window(), patience() / 3);

@@ -157,8 +157,10 @@ final class LeaseDrafts {
       List<Integer> path = lease.terms.parties();
       return !LeaseRounds.waitsInAQueue(c, lease, path.subList(1, path.size()));
     }
+    List<Integer> path = pacedBy(lease, term);
     return c.height() >= lastWait(c, lease, term)
-        || c.credit.mayRepeat(Credit.Subject.lease(lease.address), pacedBy(lease, term));
+        || (!c.delays.servesRenewal(lease.since(), path.subList(1, path.size()))
+            && c.credit.mayRepeat(Credit.Subject.lease(lease.address), path));
   }
 
   /** The last end signs nothing in a mandated lease's renewal, and may be away. */

@@ -38,7 +38,9 @@ final class LeaseProxies {
       if (!due || !channel.isUsable()) {
         continue;
       }
-      if (verdict == null || proposesRemoval(lease, hop) || repeat) {
+      boolean again =
+          repeat && (verdict == null || !c.delays.servesRemoval(channel.peer(), lease.since()));
+      if (verdict == null || proposesRemoval(lease, hop) || again) {
         var wanted = new LeaseToChannel.ProxyWanted(channel.id(), lease.address);
         if (repeat
             || !lease.inFlight.repaying
@@ -47,7 +49,7 @@ final class LeaseProxies {
         }
       }
       // Others may have kept CLOSED from an honest neighbour, which then has to refuse.
-      if (repeat && lease.agreement().closed() != null) {
+      if (again && lease.agreement().closed() != null) {
         c.outbox.send(
             channel.peer(), new LeaseMessage.Complete(lease.terms, lease.agreement().closed()));
       }
