@@ -25,6 +25,7 @@ None was measured, since they differ in what they close.
 A copy goes on only from records that have the last recovery which the ledger names.
 
 - The first entry after a yes that gives up keepers or saves also writes a new mark. So no crash can leave a recovery without one.
+- So does the first entry of a restored copy, since the copy that it replaces may wake among blank keepers ([doubter-2](bugs/doubter-2.md)).
 - A copy whose records have a mark that the ledger lacks publishes it before it loads its parties. A standby finishes that if it takes over.
 - Every start asks the ledger just before its first entry. Our first plan was to look when the parties load, which costs nothing. But by then the copy has written a later epoch at the old
   keepers, and that log would win over the true one once the operator named today's keepers.
@@ -42,8 +43,8 @@ Keepers and TLS identities sign no transaction, so neither a liar nor a stolen i
 
 ## What it costs, and what is left
 
-A recovery costs one fee and a block. If none of those parties can pay, the node waits for a transfer. A start needs the ledger before it refills keepers, and makes up to 16 more queries, in one
+A recovery or restore costs one fee and a block. If none of those parties can pay, the node waits for a transfer. A start needs the ledger before it refills keepers, and makes up to 16 more queries, in one
 round trip. A standby with a fresh view makes none.
 
 A replaced copy that is cut off from the ledger signs until its view is stale, and answers queries until it sees the mark. A recovery that 0.9.0 made has no mark, and 0.9.0 obeys none. A node
-that has no party on the ledger yet publishes its mark at a later start. The fields allow 16,383 recoveries, and a million changes of the bearer's listing after each.
+that has no party on the ledger yet publishes its mark at a later start. The fields allow 16,383 of either, and a million changes of the bearer's listing after each.

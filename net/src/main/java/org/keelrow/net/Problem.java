@@ -17,11 +17,11 @@ public record Problem(Kind kind, String cause, String detail) {
           CANNOT_START,
           "signs with a key that its keys file has lost: put the file back from a backup, or else move the money before it stops");
 
-  /** A node's disk and keepers lack a recovery that the ledger names. */
+  /** A node's disk and keepers lack a recovery or restore that the ledger names. */
   public static final Problem SUPERSEDED =
       fault(
           "superseded",
-          "has records that a later recovery left behind, as the ledger shows. If the recovered copy"
+          "has records that a later recovery or restore left behind, as the ledger shows. If that copy"
               + " runs, remove this one. Otherwise name that copy's keepers with keelrow keeper use."
               + " If they are all gone for good, run keelrow recover");
 

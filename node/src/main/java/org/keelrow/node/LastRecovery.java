@@ -33,7 +33,8 @@ import org.keelrow.protocol.store.Write;
 /**
  * Lets a copy of a node go on only from records that have the last recovery which the ledger names.
  * Keepers that a recovery gave up may come back, and would vouch for what it left behind. So its
- * first entry saves a {@link RecoveryMark}, and no copy serves until the ledger has that too.
+ * first entry saves a {@link RecoveryMark}, and no copy serves until the ledger has that too. A
+ * restore counts as one, since the copy that it replaces may still take itself for the only one.
  */
 final class LastRecovery implements Clearance {
   /** A start looks each of them up. They are the oldest keys, so old backups have them. */
@@ -51,6 +52,7 @@ final class LastRecovery implements Clearance {
   private final Map<Blob, Signer> signers;
   private final List<Blob> bearers;
   private final BooleanSupplier hasFreshBlocks;
+  private final BooleanSupplier wasRestored;
   private final BooleanSupplier mayOutrank;
   private final Runnable whenSuperseded;
   private volatile @Nullable Problem problem;
@@ -62,6 +64,7 @@ final class LastRecovery implements Clearance {
   /**
    * @param signers in the order of the keys file
    * @param hasFreshBlocks whether {@link #onBlock} is up to date before the log opens
+   * @param wasRestored whether the next first entry is that of a restored copy
    * @param mayOutrank whether the operator has given up a later recovery
    * @param whenSuperseded stops a copy whose log is open
    */
@@ -72,6 +75,7 @@ final class LastRecovery implements Clearance {
       Fingerprint self,
       Map<Blob, Signer> signers,
       BooleanSupplier hasFreshBlocks,
+      BooleanSupplier wasRestored,
       BooleanSupplier mayOutrank,
       Runnable whenSuperseded) {
     this.ledger = ledger;
@@ -81,6 +85,7 @@ final class LastRecovery implements Clearance {
     this.signers = signers;
     this.bearers = signers.keySet().stream().limit(BEARERS).toList();
     this.hasFreshBlocks = hasFreshBlocks;
+    this.wasRestored = wasRestored;
     this.mayOutrank = mayOutrank;
     this.whenSuperseded = whenSuperseded;
   }
@@ -90,8 +95,8 @@ final class LastRecovery implements Clearance {
     RecoveryMark own = markIn(records);
     boolean outranks = givenUp == GivenUp.SAVES && mayOutrank.getAsBoolean();
     BooleanSupplier isBehind = () -> !outranks && own.isSupersededBy(onLedger());
-    if (!isBehind.getAsBoolean()
-        && (givenUp != GivenUp.NOTHING || !hasFreshBlocks.getAsBoolean())) {
+    boolean marks = givenUp != GivenUp.NOTHING || wasRestored.getAsBoolean();
+    if (!isBehind.getAsBoolean() && (marks || !hasFreshBlocks.getAsBoolean())) {
       problem = UNANSWERED;
       try {
         var _ = lookUpBearers();
@@ -104,7 +109,7 @@ final class LastRecovery implements Clearance {
       return Optional.empty();
     }
     problem = null;
-    if (givenUp == GivenUp.NOTHING) {
+    if (!marks) {
       return Optional.of(List.of());
     }
     RecoveryMark next = own.next(onLedger(), ThreadLocalRandom.current().nextInt(), key);
@@ -158,7 +163,7 @@ final class LastRecovery implements Clearance {
       Held account = ledger.lookUp(new Subject.Account(listing.account())).get().orElseThrow();
       if (account.status() instanceof Status.Balance balance
           && balance.free() >= network.params().fee()) {
-        problem = Problem.waitingFor("ledger", "the ledger to note its recovery");
+        problem = Problem.waitingFor("ledger", "the ledger to note its recovery or restore");
         Signer signer = requireNonNull(signers.get(listing.key()));
         long expiry = account.height() + network.params().window();
         List<Item> items = List.of(new Item.Publish(own.revision(), listing.profile()));
@@ -169,7 +174,7 @@ final class LastRecovery implements Clearance {
     problem =
         Problem.fault(
             "fees",
-            "cannot pay the fee to note its recovery on the ledger. Have anyone transfer money to "
+            "cannot pay the fee to note its recovery or restore on the ledger. Have anyone transfer money to "
                 + able.getFirst().profile().name());
     return true;
   }

@@ -206,6 +206,7 @@ public final class Node implements Host, AutoCloseable {
             identity.fingerprint(),
             signers,
             this::hasFreshView,
+            data::wasRestored,
             permissions::outranksTheLedger,
             this::onFenced);
 

@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.deploy.Folders;
 import org.keelrow.deploy.Home;
 import org.keelrow.deploy.RunLock;
@@ -45,7 +44,8 @@ class LeftBehindTest extends OnOneNodeTestBase {
     keelrow("down").done();
     assertThat(keelrow("up").out()).contains("[superseded]");
 
-    assertThat(keelrow("recover alice --show").done()).contains("it was recovered after that");
+    assertThat(keelrow("recover alice --show").done())
+        .contains("it was recovered or restored after that");
     recover(" --dir " + folder);
     awaitWholeWith(old);
   }
@@ -74,15 +74,14 @@ class LeftBehindTest extends OnOneNodeTestBase {
     }
     awaitStatus(4, "[start_refused]");
 
-    assertThat(sayYes(" --dir " + folder).failed(3)).contains("a later recovery left behind");
+    assertThat(sayYes(" --dir " + folder).failed(3))
+        .contains("a later recovery or restore left behind");
 
-    assertThat(keelrow("recover alice --show").done()).contains("it was recovered after that");
+    assertThat(keelrow("recover alice --show").done())
+        .contains("it was recovered or restored after that");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "doubter-2: a restore leaves no mark on the ledger",
-      withExceptions = WentOn.class)
   void aCopyThatARestoreReplacedRefillsNoBlankKeepers() throws Exception {
     String old = save();
     String there = " --dir " + spare.resolve("machine");
@@ -104,15 +103,9 @@ class LeftBehindTest extends OnOneNodeTestBase {
     await(
         "the replaced copy to go on, or to refuse",
         () -> {
-          if (keelrow("policy --as alice").out().equals(old)) {
-            throw new WentOn();
-          }
+          assertThat(keelrow("policy --as alice").out()).isNotEqualTo(old);
           return keelrow("status").out().contains("[superseded]");
         });
-  }
-
-  private static final class WentOn extends Exception {
-    private static final long serialVersionUID = 1;
   }
 
   @Test

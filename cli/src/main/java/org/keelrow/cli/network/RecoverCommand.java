@@ -134,8 +134,9 @@ public final class RecoverCommand implements Runnable {
     screen.say(name + " can go on from " + holds(found.reachable()) + ".");
     if (found.isSuperseded()) {
       screen.say(
-          "The ledger shows that it was recovered after that, and went on at other keepers. All that it has saved since would be lost, and that copy would stop.");
-      screen.say("If any of those keepers is left, name them with 'keelrow keeper use' instead.");
+          "The ledger shows that it was recovered or restored after that. All that it has saved since would be lost, and that copy would stop.");
+      screen.say(
+          "If any of that copy's keepers is left, name them with 'keelrow keeper use' instead.");
     } else if (found.lastSave().isAfter(found.reachable())) {
       screen.say("It has saved more than that, and all of the rest would be lost.");
     } else if (found.mayLoseSaves()) {
