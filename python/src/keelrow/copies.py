@@ -1,9 +1,11 @@
 """Connections to the copies of a node, and the choice of the one that serves."""
 
+import os
 import queue
+import threading
 import time
 from collections.abc import Callable, Sequence
-from functools import partial
+from functools import cache
 from types import SimpleNamespace
 from typing import Any
 from urllib.parse import urlsplit
@@ -30,6 +32,7 @@ class Copies:
     def __init__(self, urls: Sequence[str], token: str, certificates: bytes | None) -> None:
         if not urls:
             raise ValueError("give the address of a node")
+        _refuse_if_forked()
         bearer = _Token(token)
         self._channels = [_connect(url, certificates) for url in urls]
         self._stubs = [KeelrowStub(grpc.intercept_channel(c, bearer)) for c in self._channels]
@@ -40,25 +43,28 @@ class Copies:
         return len(self._stubs)
 
     def serving(self) -> KeelrowStub:
+        _refuse_if_forked()
         if len(self) > 1 and time.monotonic() - self._chosen_at >= _CHOICE_LASTS_S:
             self._choose()
             self._chosen_at = time.monotonic()
         return self._serving
 
     def close(self) -> None:
-        for channel in self._channels:
-            channel.close()
+        if os.getpid() == _first_process():
+            for channel in self._channels:
+                channel.close()
 
     def _choose(self) -> None:
         """Takes the first copy that serves and is ready, so one that is frozen holds nobody up."""
-        answers: queue.SimpleQueue[tuple[KeelrowStub, grpc.Future]] = queue.SimpleQueue()
+        answers: queue.SimpleQueue[tuple[KeelrowStub, NodeStatus]] = queue.SimpleQueue()
         for stub in self._stubs:
-            asked = stub.GetNode.future(NodeQuery(), timeout=_ANSWER_WITHIN_S)
-            asked.add_done_callback(partial(lambda by, done: answers.put((by, done)), stub))
+            # Not by futures, since the caller may be on the one thread that completes those.
+            threading.Thread(
+                target=lambda to: answers.put((to, _status(to))), args=[stub], daemon=True
+            ).start()
         highest = 0
         for _ in self._stubs:
-            stub, answer = answers.get()
-            status = _status(answer)
+            stub, status = answers.get()
             if status.epoch > highest:
                 self._serving, highest = stub, status.epoch
             if status.epoch > 0 and status.ready:
@@ -66,12 +72,28 @@ class Copies:
                 return
 
 
-def _status(answer: grpc.Future) -> NodeStatus:
+@cache
+def _first_process() -> int:
+    return os.getpid()
+
+
+def _refuse_if_forked() -> None:
+    """A child has none of gRPC's threads, which outlast even a closed channel for a while."""
+    if os.getpid() != _first_process():
+        raise RuntimeError(
+            "this process was forked from one that had made a Client, so gRPC could hang here."
+            " Start processes by the 'spawn' method, or before the first Client"
+        )
+
+
+def _status(copy: KeelrowStub) -> NodeStatus:
     """The epoch is 0 unless it serves. Only a copy that serves refuses a token for good."""
     try:
-        status: NodeStatus = answer.result()
+        status: NodeStatus = copy.GetNode(NodeQuery(), timeout=_ANSWER_WITHIN_S)
     except grpc.RpcError as failure:
         return NodeStatus(epoch=0 if CallFailed(failure).is_transient else 1)
+    except ValueError:  # The client is closed, as the caller's own call will say.
+        return NodeStatus()
     return status
 
 

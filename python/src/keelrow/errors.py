@@ -21,6 +21,10 @@ class CallFailed(Exception):
             self.code = ErrorCode.INVALID if unreadable else ErrorCode.UNREACHABLE
         super().__init__(f"{ErrorCode.Name(self.code)}: {self.detail}")
 
+    def __reduce__(self) -> tuple[object, ...]:
+        """Lets it pass between processes, which gRPC's own error cannot."""
+        return CallFailed.__new__, (type(self), *self.args), vars(self)
+
     @property
     def is_transient(self) -> bool:
         """Whether the same call may succeed later."""
