@@ -2,6 +2,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.time.YearMonth;
 import org.keelrow.api.KeelrowClient;
+import org.keelrow.api.RequestIds;
 import org.keelrow.api.v1.*;
 
 /** Buys a forward and marks it. Arguments: the node's URL, the buyer, the seller, the publisher. */
@@ -32,11 +33,12 @@ void main(String[] args) {
   IO.println(opened.getId() + " is marked at " + marked.getState().getForward().getMark());
 }
 
-/** The client gives the request an id, and repeats it under that id while it is pending. */
+/** The client repeats a pending request under its id. If it gives up, only that id finds the outcome. */
 Result run(KeelrowClient node, Request.Builder request) {
-  Result result = node.execute(request.build(), Duration.ofMinutes(1));
+  String id = RequestIds.next();
+  Result result = node.execute(request.setRequestId(id).build(), Duration.ofMinutes(1));
   if (result.getOutcome() != Result.Outcome.DONE) {
-    throw new IllegalStateException(result.toString());
+    throw new IllegalStateException("request " + id + ": " + result);
   }
   return result;
 }

@@ -13,11 +13,20 @@ call() {
 field() { sed -n "s/.*\"$1\":\"\([^\"]*\)\".*/\1/p"; }
 
 # Repeats a request, under the same id, while its outcome is not known.
+# Only a first try that the node turns away has surely not happened.
 run() {
-  while result=$(call Execute "$1") && [ "$(echo "$result" | field outcome)" = PENDING ]; do
+  echo "Sending $(echo "$1" | tr -d ' ' | field request_id)" >&2
+  try=first
+  while :; do
+    result=$(call Execute "$1") || true
+    case $(echo "$result" | field outcome):$try:$(echo "$result" | field code) in
+      DONE:*) return ;;
+      :first: | :first:OVERLOADED | :first:NOT_READY | :first:UNREACHABLE) ;;
+      FAILED:* | :first:*) echo "$result" >&2; exit 1 ;;
+    esac
+    try=repeat
     sleep 1
   done
-  [ "$(echo "$result" | field outcome)" = DONE ] || { echo "$result" >&2; exit 1; }
 }
 
 month=$(date -u +%Y-%m)
