@@ -34,6 +34,9 @@ public final class KeelrowClient {
   /** Far above the 1 MiB of a stream, so that unread streams do not hold up the other calls. */
   private static final int CONNECTION_WINDOW = 1 << 30;
 
+  /** A proxy retires a connection now and then, and goes on serving the calls that it has. */
+  private static final Duration LONGEST_GOODBYE = Duration.ofDays(3650);
+
   private final Channel channel;
 
   /** Made on first use, since the command line has no need of it. */
@@ -81,6 +84,7 @@ public final class KeelrowClient {
         .tlsEngineType(TlsEngineType.JDK)
         .idleTimeout(IDLE_LIMIT)
         .pingInterval(PING_GAP)
+        .http2GracefulShutdownTimeout(LONGEST_GOODBYE)
         .http2InitialConnectionWindowSize(CONNECTION_WINDOW);
   }
 
@@ -157,7 +161,8 @@ public final class KeelrowClient {
 
   private static HttpResponse watched(
       HttpClient next, ClientRequestContext context, HttpRequest request) throws Exception {
-    long gapMs = context.options().factory().options().pingIntervalMillis();
+    ClientFactory factory = context.options().factory();
+    long gapMs = factory.options().pingIntervalMillis();
     var _ =
         context
             .log()
@@ -165,7 +170,11 @@ public final class KeelrowClient {
             .thenAccept(
                 log ->
                     Optional.ofNullable(log.channel())
-                        .ifPresent(connection -> SilenceWatch.watch(connection, gapMs)));
+                        .ifPresent(
+                            connection -> {
+                              SilenceWatch.watch(connection, gapMs);
+                              ClosingWatch.watch(connection, factory);
+                            }));
     return next.execute(context, request);
   }
 

@@ -11,6 +11,7 @@ import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import io.netty.util.concurrent.FastThreadLocalThread;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -70,9 +71,21 @@ public final class NodeCopies<C extends Channel> extends Channel {
 
   @Override
   public <Q, A> ClientCall<Q, A> newCall(MethodDescriptor<Q, A> method, CallOptions options) {
+    if (copies.size() == 1) {
+      return copies.getFirst().newCall(method, options);
+    }
+    // An I/O thread must not wait for answers that it may have to read itself.
+    if (Thread.currentThread() instanceof FastThreadLocalThread && !watchAll().isDone()) {
+      return new LaterCall<>(
+          CompletableFuture.supplyAsync(
+              () -> callServing(method, options), Thread::startVirtualThread));
+    }
+    return callServing(method, options);
+  }
+
+  private <Q, A> ClientCall<Q, A> callServing(MethodDescriptor<Q, A> method, CallOptions options) {
     C copy = serving();
-    ClientCall<Q, A> call = copy.newCall(method, options);
-    return copies.size() == 1 ? call : new Tracked<>(call, copy);
+    return new Tracked<>(copy.newCall(method, options), copy);
   }
 
   private synchronized CompletableFuture<Void> watchAll() {

@@ -24,6 +24,7 @@ import java.net.URI;
 import java.net.UnknownHostException;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLException;
@@ -95,7 +96,8 @@ final class HttpChannel extends Channel {
     }
   }
 
-  private <Q, A> A post(MethodDescriptor<Q, A> method, CallOptions options, Q query) {
+  private <Q, A> A post(
+      MethodDescriptor<Q, A> method, CallOptions options, Q query, CompletableFuture<?> cancelled) {
     try {
       HttpURLConnection http = connect("/" + method.getFullMethodName());
       long leftMs =
@@ -105,6 +107,10 @@ final class HttpChannel extends Channel {
       http.setDoOutput(true);
       try (OutputStream out = http.getOutputStream()) {
         method.streamRequest(query).transferTo(out);
+      }
+      var _ = cancelled.thenRun(http::disconnect);
+      if (cancelled.isDone()) {
+        throw new IOException("the call was cancelled");
       }
       try (InputStream in = answer(http, List.of(PROTOBUF))) {
         byte[] whole = in.readAllBytes();
@@ -156,7 +162,8 @@ final class HttpChannel extends Channel {
     var getNode = KeelrowGrpc.getGetNodeMethod();
     if (!path.endsWith(getNode.getFullMethodName())) {
       var soon = CallOptions.DEFAULT.withDeadlineAfter(CONNECT_MS, TimeUnit.MILLISECONDS);
-      String name = post(getNode, soon, NodeQuery.getDefaultInstance()).getName();
+      String name =
+          post(getNode, soon, NodeQuery.getDefaultInstance(), new CompletableFuture<>()).getName();
       throw Errors.toStatus(
               ErrorCode.INVALID,
               "%s runs an earlier release, which has no %s. Upgrade it, or use that release's command line"
@@ -193,6 +200,7 @@ final class HttpChannel extends Channel {
   private final class Call<Q, A> extends ClientCall<Q, A> {
     private final MethodDescriptor<Q, A> method;
     private final CallOptions options;
+    private final CompletableFuture<Void> cancelled = new CompletableFuture<>();
     private Listener<A> listener = new Listener<>() {};
 
     Call(MethodDescriptor<Q, A> method, CallOptions options) {
@@ -207,7 +215,7 @@ final class HttpChannel extends Channel {
 
     @Override
     public void sendMessage(Q query) {
-      listener.onMessage(post(method, options, query));
+      listener.onMessage(post(method, options, query, cancelled));
     }
 
     @Override
@@ -219,6 +227,8 @@ final class HttpChannel extends Channel {
     public void request(int messages) {}
 
     @Override
-    public void cancel(@Nullable String message, @Nullable Throwable cause) {}
+    public void cancel(@Nullable String message, @Nullable Throwable cause) {
+      cancelled.complete(null);
+    }
   }
 }

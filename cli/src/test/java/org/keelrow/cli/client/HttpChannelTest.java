@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
+import io.grpc.CallOptions;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,11 +14,14 @@ import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.ProxySelector;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.SocketAddress;
 import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,6 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.api.Errors;
 import org.keelrow.api.KeelrowClient;
 import org.keelrow.api.v1.ErrorCode;
+import org.keelrow.api.v1.KeelrowGrpc;
 import org.keelrow.api.v1.NodeQuery;
 
 class HttpChannelTest {
@@ -83,6 +88,27 @@ class HttpChannelTest {
       server.stop(0);
     }
     assertThat(asked).noneMatch(uri -> uri.getPort() == node.getPort());
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aCallThatIsCancelledEndsThoughItsNodeIsSilent() throws IOException {
+    try (ServerSocket frozen = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      URI node = URI.create("http://127.0.0.1:" + frozen.getLocalPort());
+      var call =
+          new HttpChannel(node, "token", null)
+              .newCall(
+                  KeelrowGrpc.getGetNodeMethod(),
+                  CallOptions.DEFAULT.withDeadlineAfter(1, TimeUnit.HOURS));
+      var sent = CompletableFuture.runAsync(() -> call.sendMessage(NodeQuery.getDefaultInstance()));
+      try (Socket accepted = frozen.accept()) {
+        assertThat(accepted.getInputStream().read()).isEqualTo('P');
+
+        call.cancel("its standby has taken over", null);
+
+        assertThatThrownBy(sent::join).hasMessageContaining("UNREACHABLE");
+      }
+    }
   }
 
   @Test
