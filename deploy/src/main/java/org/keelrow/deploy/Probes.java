@@ -27,9 +27,14 @@ final class Probes implements AutoCloseable {
   }
 
   /** Like 'keelrow status', it counts a standby as ready. */
-  private synchronized void answerReady(HttpExchange exchange) throws IOException {
-    String whyNot = new Roster(site).expected().stream().map(this::whyNotReady).collect(joining());
+  private void answerReady(HttpExchange exchange) throws IOException {
+    String whyNot = whyNotReady();
     send(exchange, whyNot.isEmpty() ? 200 : 503, whyNot.isEmpty() ? "ready\n" : whyNot);
+  }
+
+  /** No answer is sent under this lock, since that waits for the rest of the request. */
+  private synchronized String whyNotReady() {
+    return new Roster(site).expected().stream().map(this::whyNotReady).collect(joining());
   }
 
   private String whyNotReady(Home home) {

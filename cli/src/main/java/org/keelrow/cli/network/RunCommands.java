@@ -3,6 +3,7 @@ package org.keelrow.cli.network;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.sun.management.OperatingSystemMXBean;
+import java.io.FileDescriptor;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -53,8 +54,12 @@ public final class RunCommands {
     }
     Site site = new Site(folder);
     Supervisor supervisor = new Supervisor(site);
+    // A stalled collector of logs must not hold up restarts.
+    var out = new DroppingOutput(FileDescriptor.out);
+    var err = new DroppingOutput(FileDescriptor.err);
+    System.setErr(err.printing());
     if (printLogs) {
-      supervisor.echoLogsTo(System.out::println);
+      supervisor.echoLogsTo(out.printing()::println);
     }
     if (fitMemory) {
       supervisor.shareMemory(
@@ -65,7 +70,14 @@ public final class RunCommands {
       supervisor.serveProbesAt(probePort);
     }
     FirstTraining.schedule(site);
-    Runtime.getRuntime().addShutdownHook(new Thread(supervisor::stop));
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(
+                () -> {
+                  supervisor.stop();
+                  out.drain();
+                  err.drain();
+                }));
     supervisor.run();
   }
 
