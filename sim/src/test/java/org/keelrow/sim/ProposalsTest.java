@@ -117,6 +117,21 @@ class ProposalsTest {
   }
 
   @Test
+  void thoseOfAnEndedTokenMakeRoomAndFailForGood() {
+    for (String token : List.of("a", "b", "c")) {
+      for (int n = 0; n < 16; n++) {
+        pay(token, token + n, ALONE + 1);
+      }
+    }
+    ended.add("b");
+
+    assertThat(pay("d", "last", ALONE + 1)).isInstanceOf(Reply.Pending.class);
+    assertThat(waiting()).hasSize(33).noneMatch(one -> one.token().equals("b"));
+    assertRefused(pay("ann", "b0", ALONE + 1), Refusal.EXPIRED);
+    assertThat(transfers()).isZero();
+  }
+
+  @Test
   void oneThatIsTooLongToShowIsRefused() {
     var transfer = new Command.Transfer(BOB, ALONE + 1);
     assertRefused(run("clerk", "long", transfer, Proposal.MOST_BYTES + 1), Refusal.INVALID);

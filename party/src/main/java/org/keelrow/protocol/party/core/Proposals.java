@@ -182,6 +182,12 @@ public final class Proposals {
     Blob asked = now.asker.asked().get();
     boolean same = known != null && known.token().equals(token) && known.asked().equals(asked);
     if (known == null || (same && cents > known.cents())) {
+      if (known == null && byRequest.size() >= MOST) {
+        failAll(
+            one -> !one.isApproved() && now.asker.hasEnded().test(one.token()),
+            Refusal.EXPIRED,
+            "the token that asked has ended, and its place was needed");
+      }
       known = propose(request, token, asked, cents);
     } else if (known.isApproved() && !hasAnApprover(now, known)) {
       known = save(known.approvedBy(""));
