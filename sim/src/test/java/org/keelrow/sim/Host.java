@@ -41,6 +41,9 @@ final class Host {
   boolean overQuota;
   boolean keepersAreFar;
 
+  /** Those that its notices are to name. */
+  List<Hash> keeperList = LeftNotices.KEEPERS;
+
   /** How many bytes its keepers say that it may still store. */
   long room = Long.MAX_VALUE;
 

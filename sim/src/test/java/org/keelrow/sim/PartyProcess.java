@@ -115,7 +115,7 @@ final class PartyProcess {
                 host.policy,
                 () -> host.overQuota)
             .with(new InvitationRoom(() -> host.room))
-            .keptBy(() -> LeftNotices.KEEPERS)
+            .keptBy(() -> host.keeperList)
             .reportingTo(host.onBreach);
     engine.load(log == null ? WarmCopy.takeOver(world, host, disk, cold) : cold);
     show(snapshot, Journal.bookedThrough(store, host.account).orElse(snapshot.height()));

@@ -2,6 +2,7 @@ package org.keelrow.keeper.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.keeper.quorum.Backoff;
 import org.keelrow.keeper.quorum.Draft;
 import org.keelrow.keeper.quorum.Entry;
@@ -39,6 +41,7 @@ import org.keelrow.net.Identity;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
+import org.opentest4j.AssertionFailedError;
 
 /** A node's disk holds state 1, and a keeper offers a full copy of state 2. */
 class RestoreTest {
@@ -173,6 +176,39 @@ class RestoreTest {
     Source keeper = keeper(() -> part(state.incrementAndGet(), copyOf(NODE, state.get())));
     assertThatThrownBy(() -> restore.from(keeper, position(20))).isInstanceOf(IOException.class);
     assertThat(restore.reached()).isEqualTo(position(2));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "gadfly-2: the entries after a copy are read before any is checked",
+      withExceptions = AssertionFailedError.class)
+  void aKeeperIsGivenUpAtItsFirstForgedEntry() throws Exception {
+    Restore restore = start(diskAt(100));
+    AtomicInteger forged = new AtomicInteger();
+    Source liar =
+        new Source() {
+          private boolean hasCopied;
+
+          @Override
+          public Message fetch(List<Position> after) {
+            if (!hasCopied) {
+              return part(1, copyOf(NODE, 1));
+            }
+            forged.incrementAndGet();
+            byte[] writes = Writes.encode(List.of(new Write(new byte[8], new byte[1000])));
+            var zeros = new Entry(after.getFirst(), position(1).epoch(), writes);
+            return new Message.Entries(position(200), 0, List.of(zeros));
+          }
+
+          @Override
+          public void readCopy(Copy first, PartSink sink) throws IOException, InterruptedException {
+            hasCopied = true;
+            sink.accept(first.writes());
+          }
+        };
+
+    assertThatThrownBy(() -> restore.from(liar, position(200))).isInstanceOf(IOException.class);
+    assertEquals(1, forged.get());
   }
 
   @Test

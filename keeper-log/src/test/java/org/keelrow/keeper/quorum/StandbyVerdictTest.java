@@ -1,18 +1,24 @@
 package org.keelrow.keeper.quorum;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.keeper.quorum.Message.Report;
 import org.keelrow.keeper.quorum.Standby.Verdict;
 import org.keelrow.net.Address;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Identity;
+import org.keelrow.protocol.codec.Blob;
+import org.opentest4j.AssertionFailedError;
 
 class StandbyVerdictTest {
   private static final long EPOCH = Position.FIRST_SEALED_EPOCH + 1;
@@ -56,6 +62,38 @@ class StandbyVerdictTest {
     assertThat(hear(restored, 0, true)).isEqualTo(Verdict.FOLLOW);
     assertThat(restored.follows()).isTrue();
     assertThat(hear(restored, 0, false)).isEqualTo(Verdict.RESUME);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "gadfly-1: every forged report costs a check of its proof",
+      withExceptions = AssertionFailedError.class)
+  void aFloodOfForgedReportsCostsFewChecks() {
+    var checks = new AtomicInteger();
+    var witness =
+        new Witness() {
+          @Override
+          public boolean isGenuine(Promise forged) {
+            checks.incrementAndGet();
+            return false;
+          }
+
+          @Override
+          public OptionalLong savedBefore(Entry entry) {
+            return OptionalLong.empty();
+          }
+        };
+    var self = new Standby.Self(0, Position.FIRST_SEALED_EPOCH, true, true);
+    var standby = new Standby(self, witness, new Backoff(), disk, now);
+    standby.update(now, disk, keepers, true);
+
+    for (int i = 1; i <= 1000; i++) {
+      var forged = new Promise(EPOCH + i, Blob.EMPTY);
+      standby.onReport(
+          keepers.getFirst(), new Report(now, Status.CURRENT, forged, head, 0, false, false));
+    }
+
+    assertTrue(checks.get() <= 100, checks + " checks in one instant");
   }
 
   private Standby boot(boolean isPaired) {

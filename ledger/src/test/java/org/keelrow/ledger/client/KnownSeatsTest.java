@@ -10,10 +10,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.net.Address;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.protocol.crypto.Hash;
+import org.opentest4j.AssertionFailedError;
 
 class KnownSeatsTest {
   private final List<Endpoint> cards =
@@ -58,6 +60,22 @@ class KnownSeatsTest {
     assertThat(KnownSeats.ofReplica(data, cards.subList(0, 3)).seats()).isEqualTo(left);
     Files.delete(data.resolve("replicas"));
     assertThat(KnownSeats.ofReplica(data, cards.subList(0, 3)).seats()).isEqualTo(left);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "chaser-17: another replica's config in the file is taken for an edit",
+      withExceptions = AssertionFailedError.class)
+  void aCopyOfANewcomersDataSeatsNoRemovedFounder(@TempDir Path elsewhere) throws IOException {
+    List<Endpoint> founders = cards.subList(0, 3);
+    List<Endpoint> today = List.of(cards.get(0), cards.get(4), cards.get(5));
+    var seats = new Seats(9, Seats.founding(today).seats());
+    KnownSeats.ofReplica(data, founders).learn(seats);
+    KnownSeats.ofReplica(elsewhere.resolve("data"), today).learn(seats);
+
+    Files.write(data.resolve("replicas"), Files.readAllBytes(elsewhere.resolve("data/replicas")));
+
+    assertThat(KnownSeats.ofReplica(data, founders).seats()).isEqualTo(seats);
   }
 
   @Test
