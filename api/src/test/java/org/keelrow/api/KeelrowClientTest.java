@@ -113,7 +113,7 @@ class KeelrowClientTest {
     @Override
     public void listEvents(EventQuery query, StreamObserver<EventPage> answer) {
       var call = ServiceRequestContext.current();
-      var _ = call.initiateConnectionShutdown(Duration.ofHours(1));
+      var _ = call.initiateConnectionShutdown(Duration.ZERO);
       var _ = call.eventLoop().schedule(() -> retired.complete(null), 200, TimeUnit.MILLISECONDS);
       var _ =
           call.eventLoop()
