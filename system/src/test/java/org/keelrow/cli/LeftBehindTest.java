@@ -104,8 +104,12 @@ class LeftBehindTest extends OnOneNodeTestBase {
         "the replaced copy to go on, or to refuse",
         () -> {
           assertThat(keelrow("policy --as alice").out()).isNotEqualTo(old);
-          return keelrow("status").out().contains("[superseded]");
+          return new NodeData(node().data()).wasFenced()
+              || keelrow("status").out().contains("[superseded]");
         });
+
+    keelrow("down").done();
+    assertThat(keelrow("up").out()).contains("[superseded]");
   }
 
   @Test
