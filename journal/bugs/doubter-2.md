@@ -6,7 +6,7 @@
 
 **Cause.** A copy with no standby takes itself for the only one. A plain `restore` leaves no [mark on the ledger](../recoveries-on-the-ledger.md), so nothing tells it otherwise.
 
-**Fix.** A restored copy's first entry writes a mark, as a recovery's does. The rule is still `LastRecovery`'s alone. The hung copy stops when it sees the mark, and reports `superseded` if it starts again on blank keepers.
+**Fix.** A restored copy's first entry writes a mark, as a recovery's does. The rule is still `LastRecovery`'s alone. The hung copy stops as fenced when it sees the mark, and then refills nobody. If it finds its keepers blank first, its next start asks the ledger, and is to report `superseded`. Every run took the first course.
 
 | case | what happens on real processes |
 |---|---|

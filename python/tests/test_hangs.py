@@ -82,7 +82,9 @@ class Hangs(unittest.TestCase):
         )
 
     def test_a_forked_child_is_refused_once_its_parent_has_made_a_client(self) -> None:
-        told = subprocess.check_output([sys.executable, "-Wignore", "-c", _FORKS, self.url], text=True)
+        told = subprocess.check_output(
+            [sys.executable, "-Wignore", "-c", _FORKS, self.url], text=True
+        )
         self.assertEqual(told.split(), ["2", "2", "refused", "refused", "refused"])
 
     def test_a_callback_may_call_a_node_that_has_a_standby(self) -> None:

@@ -108,8 +108,10 @@ class LeftBehindTest extends OnOneNodeTestBase {
               || keelrow("status").out().contains("[superseded]");
         });
 
+    // Which of the two depends on whether it saw the mark before it saw its keepers.
     keelrow("down").done();
-    assertThat(keelrow("up").out()).contains("[superseded]");
+    assertThat(keelrow("up").out()).containsAnyOf("[start_refused]", "[superseded]");
+    assertThat(keelrow("policy --as alice").out()).isNotEqualTo(old);
   }
 
   @Test
