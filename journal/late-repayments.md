@@ -34,7 +34,7 @@ The new share was then timed by itself, on a build with all the other changes. T
 | Four fifths when late | 15.6, 37.2 | 16,361; 2,616 |
 
 **So its own gain is not shown.** It lies within the spread, and nearly all that was gained came from the pacing of late peers. We kept it because issue 52 puts repayments before new work, and
-`RunQueueTest` shows that it does that. It may also be why [other updates' p99 in an exit doubled](cost-of-0.9.0.md) on one large machine, so time it there first. The other two changes were not timed alone.
+`RunQueueTest` shows that it does that. It was part of why other updates' p99 in an exit doubled on one large machine, and [it now begins later](lanes-in-an-exit.md). The other two changes were not timed alone.
 
 | option that was not built | why not |
 |---|---|

@@ -3,7 +3,7 @@ package org.keelrow.drill.audit;
 import java.time.Duration;
 
 /**
- * When to ask a hub again whether it is repaid. Each question costs that hub about a millisecond,
+ * When to ask a hub again whether it is repaid. Each question costs that hub a millisecond or more,
  * so they thin out the longer it takes. An answer only ever comes later for that.
  */
 final class PollPace {
