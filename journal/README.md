@@ -28,7 +28,7 @@ is a measurement, investigation or review, which decides no design.
 - [cost-of-0.9.0](cost-of-0.9.0.md): The short exit timed against 0.8.0, and one run of the full market. **Record.**
 - [closing-checks-of-0.9.0](closing-checks-of-0.9.0.md): Known bugs' scripts, 200,000 new seeds and the mutations. **Record.**
 - [late-peers](late-peers.md): Sending less to a peer that is behind with its mail. **Current.**
-- [late-repayments](late-repayments.md): Late repayments get most of a node's time, and old requests come back later. **Current.**
+- [late-repayments](late-repayments.md): Late repayments get most of a node's time, and old requests come back later. **Partly replaced** by [lanes-in-an-exit](lanes-in-an-exit.md).
 - [large-scenarios-for-0.9.0](large-scenarios-for-0.9.0.md): The largest scenarios, each on eight cores. **Record.**
 - [compilers-on-one-core](compilers-on-one-core.md): Compilers on one core. **Current.**
 - [torn-renewals](torn-renewals.md): The interest on a renewal that never came back. **Current.**
@@ -63,6 +63,10 @@ is a measurement, investigation or review, which decides no design.
 - [cheaper-repayments](cheaper-repayments.md): Which removals wait, a lease that is decoded once, and young leases that wait for their claim. **Current.**
 - [bundles](bundles.md): Handing off 256 leases in one item, timed against fast hand-offs, and why it is not shipped. **Current.**
 - [torn-opens-in-an-exit](torn-opens-in-an-exit.md): The opens that a hub's death tears, which set an exit's time and tripped the audit. **Partly replaced** by [edition-3](edition-3.md), which refunds them in one window.
+- [exit-on-small-machines](exit-on-small-machines.md): The cliff on real machines, hubs on the larger ones against keepers that give way, and where an exit's time goes now. **Current.**
+- [no-wait-makes-work](no-wait-makes-work.md): Nothing is repeated for a delay that is being served, and a few pots wait for the rest of their channel's. **Current.**
+- [mail-for-a-full-core](mail-for-a-full-core.md): A single core that is behind commits seldom, and has its mail gathered. **Current.**
+- [lanes-in-an-exit](lanes-in-an-exit.md): When late repayments get four fifths, what updates wait for in an exit, and the drill's polling. **Current.**
 - [exit-tail](exit-tail.md): What an update waits for during an exit. **Record.**
 - [exit-work-at-the-ends](exit-work-at-the-ends.md): Two designs for the tail, of which one shortened the exit instead. **Replaced** by [exit-as-backlog](exit-as-backlog.md).
 

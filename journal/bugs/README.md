@@ -4,6 +4,11 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 
 ## Bugs of 0.9.0, and of the fixes to it
 
+- [appraiser-1](appraiser-1.md): A slip that had been corrected was sealed into the next curve.
+- [appraiser-2](appraiser-2.md): One lot of a month that had ended held up a close-out.
+- [appraiser-3](appraiser-3.md): A row for a month's last days was taken for the whole month.
+- [appraiser-4](appraiser-4.md): Rows that their own columns marked as dead still opened.
+- [appraiser-5](appraiser-5.md): The check of a correction named the wrong price, and refused a file for the node's own.
 - [brink-1](brink-1.md): A day of busy trading makes a node refuse its counterparty's margin steps.
 - [brink-2](brink-2.md): Marks that waited for a sleeping counterparty silenced every stream of their token.
 - [brink-3](brink-3.md): A stranger's stuck leases keep out a large margin step.
@@ -86,6 +91,8 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [prober-1](prober-1.md): A standby that waited for its operator's token stopped the command line.
 - [prober-2](prober-2.md): A treasury forgot a payment that it had reported as paid.
 - [prober-3](prober-3.md): A treasury paid twice for references that looked the same.
+- [restorer-3](restorer-3.md): A portfolio trade for a quarter blanked the console's proposals and margin calls.
+- [restorer-5](restorer-5.md): A second approver read that a small settlement took all of a collateral.
 - [retrier-1](retrier-1.md): After going back to 0.9.0, a signed payment was FAILED and then paid.
 - [retrier-2](retrier-2.md): The audit trail named whoever repeated a revoked approver's request.
 - [retrier-3](retrier-3.md): A payment that a restart had lost could not be rejected.
