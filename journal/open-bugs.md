@@ -37,8 +37,6 @@
 | The worst `CollectPot` of a portfolio reads about 250 curves of 340 months, and is free when it is refused. | By reading |
 | A renewal that a party which is behind has not yet signed still fails at the usual height. | By reading |
 | A value that is posted within a block of the upgrade from edition 1 can lose its unit, as an earlier one does. | Seen |
-| In an exit, a hub on a slow core is still sent several times the mail that it needs, and is the last to pay. | Seen on [115 machines](where-the-time-goes.md) |
-| Other updates' p99 in an exit doubled against 0.8.0, from 305 to 623 ms. In one run of the full market, opens, marks and the book were slower too. | [Measured](cost-of-0.9.0.md). [The share of late repayments](late-repayments.md) is a suspect. |
 | After the second jump of `margin-day.toml` on eight cores, CPU for a signature rose sevenfold, and 87% of marks were refused for four minutes. A step that meets a call does not displace marks. | [Seen once](portfolios-in-the-drill.md) |
 | In `torn-exit.toml` a few armed leases took a whole window. | Seen once |
 | `weekend.toml` closed 27 channels on starved cores, and handed off one lease when nearly alone. `naps.toml` refused 86% of its updates after the nap. | [Seen once each](late-peers.md) |
@@ -63,11 +61,20 @@
 | A quicker [gadfly-6](bugs/gadfly-6.md), with the supervisor's pause of 30 s, might leave a sleeper undefended. A flood of notices might push honest first senders out of `Seconders`. | By reading |
 | `keeper replace` for a new address retires the keeper, and a standby's old list may undo `keeper use` at a switchover. | By reading |
 | `contract withdraw` by reference may say "Withdrawn" of a dropped earlier open while a later one stands. An approved request whose asker has lost its role is audited every second. | By reading |
-| `SchedulesTest` first meets a payment from a pot in seed 2945, of the 5,000 that it may run. A small change may so make it fail. | Seen |
 | A crash between a recovery's refill and its first entry may leave no mark on the ledger. `recover` can say "That loses no save" before the node has asked the ledger. | By reading; seen |
 | A replaced copy that is cut off from the ledger still answers queries after a recovery. A recovered node waits if none of its first 16 parties can pay the fee. | By reading |
 | A node's folder that is deleted whole is named by `status --all`, and does not fail it. | Seen |
 | In the console, a duplicate reference is refused only when the other end approves. | Seen |
+| In one run of the full market on one machine, opens, marks and the book were slower in 0.9.0 than in 0.8.0. | [Measured once](cost-of-0.9.0.md) |
+| A copy that is started by hand on an empty `data`, without `restore`, leaves no mark on the ledger, and a hung copy of 0.9.0 obeys none. A restore that overtakes another's mark on its way may report `superseded`. | By reading |
+| A restored node waits, as a recovered one does, if none of its first 16 parties can pay the fee. That it goes on after a transfer has not been tried. | Seen |
+| An old backup that lacks the key of the party that bears a recovery's mark may not see that mark. A wrong clock on a restoring machine may defeat the fix of [steward-2](bugs/steward-2.md). | By reading |
+| A running node that has lost a key for good cannot be backed up, even after its name has left `parties.txt`. | Seen once |
+| Of some 3,100 requests under kills and restores, 17 that were paid had no `approved` line in the audit trail. That fits the half second that a crash may lose. | Seen, and not traced |
+| The command line's download of a statement still waits out a frozen copy. An unfinished request to the probe port keeps its connection. | By reading |
+| A price that the node adds for a running month passes no check for jumps, and `post-curve` does not print it. | By reading |
+| A slip that is dated yesterday, and corrected under today's date within four hours, escapes the check of [margin-3](bugs/margin-3.md). A refusal shows three doubts, so `--confirm` can accept a fourth unseen. | By reading |
+| The console's check for a twin skips contracts' payments and portfolio trades. A treasury may take `Łódź` and `Lodz` for different references. | By reading |
 
 ## Checks that are not built or run
 

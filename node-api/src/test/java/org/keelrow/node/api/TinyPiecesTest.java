@@ -16,6 +16,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.keelrow.api.v1.AccessToken.Role;
+import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.RequestBatch;
 
@@ -120,8 +121,11 @@ class TinyPiecesTest extends ScriptedApiTestBase {
     }
     var calls = client(token).calls();
     // Commands that get no reply use up over half of its share of 24 MiB.
-    for (int n = 0; n <= (13 << 20) / (4 * large.build().getSerializedSize()); n++) {
-      var _ = calls.execute(large.setRequestId("large " + n).build());
+    for (int taken = 0; taken <= (13 << 20) / (4 * large.build().getSerializedSize()); ) {
+      ErrorCode code = calls.execute(large.setRequestId("large " + taken).build()).getCode();
+      // The audit trail refuses them until it has saved the earlier ones.
+      assertThat(code).isIn(ErrorCode.NO_ERROR, ErrorCode.OVERLOADED);
+      taken += code == ErrorCode.NO_ERROR ? 1 : 0;
     }
     return token;
   }
