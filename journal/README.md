@@ -66,7 +66,7 @@ is a measurement, investigation or review, which decides no design.
 - [exit-on-small-machines](exit-on-small-machines.md): The cliff on real machines, hubs on the larger ones against keepers that give way, and where an exit's time goes now. **Current.**
 - [no-wait-makes-work](no-wait-makes-work.md): Nothing is repeated for a delay that is being served, and a few pots wait for the rest of their channel's. **Current.**
 - [mail-for-a-full-core](mail-for-a-full-core.md): A single core that is behind commits seldom, and has its mail gathered. **Current.**
-- [lanes-in-an-exit](lanes-in-an-exit.md): When late repayments get four fifths, what updates wait for in an exit, and the drill's polling. **Current.**
+- [lanes-in-an-exit](lanes-in-an-exit.md): When late repayments get four fifths, what updates wait for in an exit, and a slower polling that gained nothing. **Current.**
 - [exit-tail](exit-tail.md): What an update waits for during an exit. **Record.**
 - [exit-work-at-the-ends](exit-work-at-the-ends.md): Two designs for the tail, of which one shortened the exit instead. **Replaced** by [exit-as-backlog](exit-as-backlog.md).
 

@@ -74,11 +74,12 @@ Each row is one run, with the third row's share. The first is from that sitting,
 
 ## The drill's polling
 
-The drill asked the first unpaid hub 20 times a second. `PollPace` asks nobody closely while hand-offs fill the blocks. After that the gap is a twentieth of the time since the last hand-off, from 50 ms to 1 s. Every hub is still asked
+The drill asks the first unpaid hub 20 times a second. [The trial](alternatives/slower-polling.patch) asks nobody closely while hand-offs fill the blocks. After that the gap is a twentieth of the time since the last hand-off, from 50 ms to 1 s. Every hub is still asked
 once a second. The calls are the same, so it times 0.9.0 too. By arithmetic, a node of five hubs that pays 10 s after the last pot gets 170 questions for 500, and its time reads up to 0.5 s later for 0.05.
 
 **No gain was measured.** We gave one hub a tenth of a core, on four shared ones. It answered so slowly that either drill got under one answer a second, and its API took 16 to 18% of its CPU with both. The exits took 18.7, 22.1 and 26.3 s
 with the old pace, and 25.0, 25.7, 29.1 and 37.3 with the new. The pace should explain about a second of that. Late hand-offs came in one of the first and three of the second, and we did not find whether the rest is chance.
+**So it was taken out again,** and the drill times an exit as that of 0.9.0 did.
 
 That profile showed what is left. Such a call is cold, and costs about 10 ms. `Usage` calls `GetNode` each second, which runs every check of `Problems` twice. On other machines `Outages` does so twice a second more, and `Gauges` reads
 `/usage` once. The compilers took 34 to 40% of that hub's CPU, its parties 20 to 23%, and the audit trail and health checks 2% together.

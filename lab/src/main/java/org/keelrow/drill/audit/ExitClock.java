@@ -35,11 +35,11 @@ import org.keelrow.protocol.crypto.Hash;
 /**
  * Times the exit from one hub. Each block of hand-offs makes the other hubs on those paths owed
  * their principal, and each is asked until it reports none outstanding. Only one is asked at a
- * time, at a {@link PollPace}, and the rest when that one is done. Every hub is also asked once a
- * second, which dates its events.
+ * time, and the rest when that one is done, so the load is a few dozen calls a second. Every hub is
+ * also asked once a second, which dates its events.
  */
 final class ExitClock implements Observer {
-  private static final Duration TICK = Duration.ofMillis(10);
+  private static final Duration POLL = Duration.ofMillis(50);
   private static final Duration ROUND = Duration.ofSeconds(1);
 
   private final Run run;
@@ -56,7 +56,6 @@ final class ExitClock implements Observer {
 
   private final NavigableMap<Long, Long> blockAt = new TreeMap<>();
   private final EventTimes eventTimes = new EventTimes();
-  private final PollPace pace = new PollPace();
   private long lastHandOff;
   private long mostBonded;
 
@@ -101,9 +100,6 @@ final class ExitClock implements Observer {
         }
       }
     }
-    int transactions = block.byLane().stream().mapToInt(Integer::intValue).sum();
-    pace.onBlock(
-        nanos, lastHandOff == block.height(), transactions >= run.genesis().params().blockCap());
     mostBonded = Math.max(mostBonded, ledger.bonded());
     noteIfRepaid(nanos);
   }
@@ -114,11 +110,11 @@ final class ExitClock implements Observer {
     Threads.sleepUntil(run.nanosAt(exit.atS()));
     otherHubs().forEach(other -> run.threads().start("exit", () -> follow(other)));
     while (true) {
-      List<Integer> hubs = dueToBeAsked();
+      List<Integer> hubs = waiting();
       if (!hubs.isEmpty() && ask(hubs.getFirst())) {
         Exports.inParallel(hubs.subList(1, hubs.size()), this::ask);
       } else {
-        Threads.sleep(TICK);
+        Threads.sleep(POLL);
       }
     }
   }
@@ -276,10 +272,8 @@ final class ExitClock implements Observer {
     return Math.round(nanos / 1e7) / 100.0;
   }
 
-  private synchronized List<Integer> dueToBeAsked() {
-    return !owed.isEmpty() && pace.takeTurn(System.nanoTime())
-        ? List.copyOf(owed.keySet())
-        : List.of();
+  private synchronized List<Integer> waiting() {
+    return List.copyOf(owed.keySet());
   }
 
   /** Never returns. The hubs take turns within each round. */
