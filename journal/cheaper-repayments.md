@@ -34,6 +34,7 @@ A small one's pots mostly come in one or two blocks running, and it often still 
 | **The same with 8, and two blocks at most** | **0.29** | **0.047** | **0.29** | **1,375** |
 
 The exit's time is its last block and what follows, so we took a row with fewer versions and no more work at the end. The bound of two blocks keeps it inside the three after which a lease is written.
+[A later rule](no-wait-makes-work.md#fewer-versions) has replaced this one.
 
 **Cost.** The first block now gives the nodes an eighth of the versions that it did. Cores that are idle then cannot be had back, so where an exit is bound by CPU throughout, this gains little time.
 

@@ -13,4 +13,4 @@ I first blamed the fixes of margin steps, and took them out. The seed failed all
 
 **Test.** `SchedulesTest.aCrossedProposalGoesAgainInTime`. Any change to those seeds' course may take the case away, and no directed test has it.
 
-**Cost.** After a crossing, a proposal that is only late may be sent once more for each of the neighbour's. That has not been timed in an exit.
+**Cost.** After a crossing, a proposal that is only late may be sent once more for each of the neighbour's. An exit [has no crossings](../no-wait-makes-work.md#each-changes-gain), and so does not pay that.
