@@ -36,4 +36,4 @@ Both. A single core that stays behind lengthens its gap to 250 ms. From edition 
 
 A node can delay only its own mail, and by 400 ms at most. Over 8 KB does not wait.
 
-**The cost** is latency on a node that has just caught up. An update takes a second or so there, until the gap has shrunk, which takes about 6 s. A node with several cores never does any of this.
+**The cost** is latency on a node that has just caught up. An update takes a second or so there, until the gap has shrunk, which takes about 6 s under load. A second model saw that a node which then went quiet kept it, so an idle gap now ends it. A node with several cores never does any of this.

@@ -352,7 +352,7 @@ class ExitWorkTest {
     parties.rush = lastIsFull;
     run(1);
     assertThat(work.get("versions")).isEqualTo(TRADERS);
-    assertThat(events(LEFT_HUB, Event.Kind.UNLOCKED)).isEqualTo(2 * book);
+    assertRepaidWithOneEventEach(2 * book);
   }
 
   @Tag(SMALL_BOOK)
@@ -539,11 +539,15 @@ class ExitWorkTest {
   }
 
   private void assertRepaidWithOneEventEach() {
+    assertRepaidWithOneEventEach(book);
+  }
+
+  private void assertRepaidWithOneEventEach(long all) {
     for (int trader = 0; trader < TRADERS; trader++) {
       assertThat(channel(trader % 2 == 0 ? LEFT_HUB : RIGHT_HUB, trader).proxies()).isZero();
     }
     for (int party : LIVE) {
-      long leases = party < TRADERS ? book / PAIRS : book;
+      long leases = party < TRADERS ? all / PAIRS : all;
       assertThat(events(party, Event.Kind.HANDED_OFF)).isEqualTo(leases);
       assertThat(events(party, Event.Kind.UNLOCKED)).isEqualTo(leases);
     }

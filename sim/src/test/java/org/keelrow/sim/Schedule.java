@@ -39,13 +39,16 @@ final class Schedule {
   /** For a seed that is kept for what it did before there were portfolios, sweeps and aims. */
   Schedule withoutPortfolios() {
     hasPortfolios = false;
-    aims = false;
     return withoutSweeps();
   }
 
-  /** For {@link FundingAudit}, which stops judging a hub whose owner sets another policy. */
+  /**
+   * For {@link FundingAudit}, which stops judging a hub whose owner sets another policy. It has no
+   * aims, so that its kept seeds hold their course.
+   */
   Schedule withoutSweeps() {
     hasSweeps = false;
+    aims = false;
     return this;
   }
 

@@ -65,6 +65,17 @@ class CommitPaceTest {
   }
 
   @Test
+  void aSingleCoreThatHasBeenIdleIsNoLongerBehind() {
+    pace = new CommitPace(1, 0);
+    behind = true;
+    commitsInASecondAfter(4, MILLI);
+
+    pace.onCommit(now + SECOND);
+
+    assertThat(pace.gapWhenBehindNanos()).isZero();
+  }
+
+  @Test
   void slowSavesNeitherLengthenThatGapNorKeepItLong() {
     pace = new CommitPace(1, 0);
     pace.onSaved(MILLI);
