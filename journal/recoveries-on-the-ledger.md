@@ -29,6 +29,7 @@ A copy goes on only from records that have the last recovery which the ledger na
 - A copy whose records have a mark that the ledger lacks publishes it before it loads its parties. A standby finishes that if it takes over.
 - Every start asks the ledger just before its first entry. Our first plan was to look when the parties load, which costs nothing. But by then the copy has written a later epoch at the old
   keepers, and that log would win over the true one once the operator named today's keepers.
+- A copy also asks [before it signs an epoch](who-may-sign.md), unless all of its keepers agree.
 - A copy that serves sees the mark in a block before its parties do, and stops as if its keepers had fenced it.
 - A yes to `recover` that gives up saves makes a higher mark. That is the way out if the later keepers are gone too.
 

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
@@ -57,6 +58,9 @@ final class LastRecovery implements Clearance {
   private final Runnable whenSuperseded;
   private volatile @Nullable Problem problem;
 
+  /** Only the thread that starts the node uses it. */
+  private @Nullable List<CompletableFuture<Optional<Held>>> asked;
+
   // Guarded by this.
   private RecoveryMark onLedger = RecoveryMark.NONE;
   private @Nullable RecoveryMark ofOpenLog;
@@ -88,6 +92,25 @@ final class LastRecovery implements Clearance {
     this.wasRestored = wasRestored;
     this.mayOutrank = mayOutrank;
     this.whenSuperseded = whenSuperseded;
+  }
+
+  /** Why a copy with these records is not to fence any other yet, or null. It does not block. */
+  @Nullable Problem objectionTo(Store records) {
+    boolean isKnown = hasFreshBlocks.getAsBoolean();
+    if (asked != null && asked.stream().allMatch(CompletableFuture::isDone)) {
+      if (asked.stream().noneMatch(CompletableFuture::isCompletedExceptionally)) {
+        asked.forEach(answer -> answer.join().map(Held::status).ifPresent(this::see));
+        isKnown = true;
+      }
+      asked = null;
+    }
+    if (markIn(records).isSupersededBy(onLedger())) {
+      return Problem.SUPERSEDED;
+    }
+    if (!isKnown && asked == null) {
+      asked = askAfterBearers();
+    }
+    return isKnown ? null : UNANSWERED;
   }
 
   @Override
@@ -181,13 +204,17 @@ final class LastRecovery implements Clearance {
 
   private List<Status.Listing> lookUpBearers() throws InterruptedException, ExecutionException {
     List<Status.Listing> listed = new ArrayList<>();
-    for (var answer : bearers.stream().map(Subject.Listing::new).map(ledger::lookUp).toList()) {
+    for (var answer : askAfterBearers()) {
       if (answer.get().map(Held::status).orElse(null) instanceof Status.Listing listing) {
         see(listing);
         listed.add(listing);
       }
     }
     return listed;
+  }
+
+  private List<CompletableFuture<Optional<Held>>> askAfterBearers() {
+    return bearers.stream().map(Subject.Listing::new).map(ledger::lookUp).toList();
   }
 
   private void see(Status status) {

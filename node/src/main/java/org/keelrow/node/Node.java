@@ -281,6 +281,7 @@ public final class Node implements Host, AutoCloseable {
             standbyView::isFresh,
             history::couldLead,
             new StandbyFitness(this, cache, Set.copyOf(signers.keySet())),
+            () -> lastRecovery.objectionTo(cache),
             config.standby() == null ? data.toReplace() : new Relief(data, cache, peers)::isDue,
             () -> new Preload(network.params(), cache, forParties, invitations),
             System::nanoTime);

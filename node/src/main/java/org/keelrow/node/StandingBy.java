@@ -34,6 +34,9 @@ final class StandingBy implements FollowedLog.Copy {
   private static final Problem READY =
       new Problem(Problem.Kind.STANDBY, "standby", "is the standby, and ready to take over");
 
+  private static final String ALL_THE_SAME =
+      ". The copy that it was to replace has stopped. Restart this one to have it serve as it is";
+
   /** Whether this copy could work if it served. */
   interface Fitness {
     /** Once it has the records and the directory. */
@@ -50,6 +53,7 @@ final class StandingBy implements FollowedLog.Copy {
   private final BooleanSupplier seesLedger;
   private final BooleanSupplier hasHistory;
   private final Fitness fitness;
+  private final Supplier<@Nullable Problem> ledgersObjection;
   private final LongPredicate isToRelieve;
   private final Supplier<Preload> loader;
   private final LongSupplier clock;
@@ -58,6 +62,9 @@ final class StandingBy implements FollowedLog.Copy {
 
   /** It stays so, since each later segment is missing only for a moment. */
   private boolean isWarm;
+
+  /** What the ledger has had against a start since the last tick. */
+  private @Nullable Problem objection;
 
   private volatile @Nullable Problem problem;
   private volatile OptionalLong othersEpoch = OptionalLong.empty();
@@ -75,6 +82,7 @@ final class StandingBy implements FollowedLog.Copy {
       BooleanSupplier seesLedger,
       BooleanSupplier hasHistory,
       Fitness fitness,
+      Supplier<@Nullable Problem> ledgersObjection,
       LongPredicate isToRelieve,
       Supplier<Preload> loader,
       LongSupplier nanos) {
@@ -84,6 +92,7 @@ final class StandingBy implements FollowedLog.Copy {
     this.seesLedger = seesLedger;
     this.hasHistory = hasHistory;
     this.fitness = fitness;
+    this.ledgersObjection = ledgersObjection;
     this.isToRelieve = isToRelieve;
     this.loader = loader;
     this.clock = nanos;
@@ -108,6 +117,7 @@ final class StandingBy implements FollowedLog.Copy {
       return due;
     } finally {
       problem = null;
+      objection = null;
       othersEpoch = OptionalLong.empty();
     }
   }
@@ -153,6 +163,12 @@ final class StandingBy implements FollowedLog.Copy {
   }
 
   @Override
+  public boolean hasLastRecovery() {
+    objection = ledgersObjection.get();
+    return objection == null;
+  }
+
+  @Override
   public boolean tend(LogFollower follower) {
     if (!isChecked) {
       // No keeper is asked until the disk has been checked, which may take long.
@@ -181,13 +197,21 @@ final class StandingBy implements FollowedLog.Copy {
     standby.call(isWanted && isFit && follower.keepsUp());
     othersEpoch =
         standby.standsBy() ? OptionalLong.of(standby.latestEpoch()) : OptionalLong.empty();
-    if (standby.standsBy() || (isWanted && (standby.isInTouch() || standby.unheard().isEmpty()))) {
-      problem = unfit != null ? unfit : describe(follower, isWanted);
+    if (objection != null) {
+      problem = objection;
+      objection = null;
+    } else if (standby.standsBy()
+        || (isWanted && (standby.isInTouch() || standby.unheard().isEmpty()))) {
+      Problem why = unfit != null ? unfit : describe(follower, isWanted);
+      problem =
+          standby.hasOutlivedTheOther()
+              ? new Problem(why.kind(), why.cause(), why.detail() + ALL_THE_SAME)
+              : why;
     } else if (clock.getAsLong() - complainAt >= 0) {
       complainAt = clock.getAsLong() + LATE_NANOS;
       String needed =
           standby.unheard().isEmpty()
-              ? "its keepers to say that no other copy of it runs"
+              ? "its keepers to send what it lacks, and to say that no other copy of it runs"
               : Start.QUORUM + Start.noAnswerFrom(standby.unheard());
       LOG.warn("This node is waiting for {}", needed);
       problem = Problem.waitingFor("keepers", needed);

@@ -29,6 +29,7 @@ class StandingByTest implements LogFollower.Host {
             () -> true,
             () -> true,
             () -> null,
+            () -> null,
             _ -> false,
             () -> {
               throw new AssertionError("only a standby preloads");

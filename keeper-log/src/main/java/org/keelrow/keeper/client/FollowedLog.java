@@ -42,6 +42,9 @@ public final class FollowedLog implements LogFollower.Host {
 
     boolean seesLedger();
 
+    /** Whether the ledger is known to name no recovery that the cache lacks. It does not block. */
+    boolean hasLastRecovery();
+
     /** Comes at every tick, and may take long. Returns whether the copy is warm. */
     boolean tend(LogFollower follower);
   }
@@ -115,7 +118,7 @@ public final class FollowedLog implements LogFollower.Host {
       if (next != null && next.from.equals(links.get(next.from.keeper))) {
         take(next, follower);
       }
-      due = follower.decide();
+      due = follower.decide(copy::hasLastRecovery);
     }
     return due;
   }

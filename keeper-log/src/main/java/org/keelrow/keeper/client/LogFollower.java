@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.quorum.Backoff;
 import org.keelrow.keeper.quorum.Entry;
@@ -105,7 +106,7 @@ public final class LogFollower {
     return standby.isInTouch()
         && restore.reached().isSealed()
         && !restore.isAtOdds()
-        && host.millis() - caughtUpAt < CAUGHT_UP_MILLIS;
+        && (host.millis() - caughtUpAt < CAUGHT_UP_MILLIS || standby.hasOutlivedTheOther());
   }
 
   /**
@@ -155,10 +156,16 @@ public final class LogFollower {
     }
   }
 
-  /** Null for as long as this copy is to follow. */
-  public @Nullable Takeover decide() {
+  /**
+   * Null for as long as this copy is to follow.
+   *
+   * @param hasLastRecovery whether the ledger is known to name no recovery that the cache lacks
+   */
+  public @Nullable Takeover decide(BooleanSupplier hasLastRecovery) {
     update();
-    Verdict verdict = standby.verdict();
+    // An epoch's first entry may note a recovery, and only a start puts an unsaved one on the disk.
+    boolean mayBeInTail = tail.end().epoch() > restore.reached().epoch();
+    Verdict verdict = standby.verdict(() -> mayBeInTail || hasLastRecovery.getAsBoolean());
     if (verdict == Verdict.TAKE_OVER) {
       backoff.onTakeover(host.millis());
     }

@@ -3,6 +3,7 @@ package org.keelrow.keeper.quorum;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.keelrow.keeper.quorum.Message.Report;
 import org.keelrow.net.Endpoint;
@@ -11,6 +12,10 @@ import org.keelrow.net.Fingerprint;
 /**
  * Decides when a copy of a node signs an epoch, and so fences any other. Every copy begins here.
  * The rule only decides when to act: a wrong guess costs a takeover, and never a save.
+ *
+ * <p>Unless an operator has ordered it, a copy signs only once it knows who the keepers are now,
+ * since those that the log has left are silent too. It learns of a change from the log, and of a
+ * recovery from the ledger.
  *
  * <p>While a node saves, any quorum has an honest keeper that sees it do so. So neither a liar nor
  * the smaller side of a partition can cause a takeover. Times are milliseconds of a steady clock.
@@ -40,7 +45,7 @@ public final class Standby {
     TAKE_OVER,
     /** The other copy saves, but this one is called to serve in its place. */
     RELIEVE,
-    /** An operator has restored a node with no standby, or this disk is to refill the keepers. */
+    /** An operator has begun a log or changed its key, or this disk is to refill the keepers. */
     START_UNASKED,
     /** It has no standby, and has been replaced by a copy that is at work. */
     GIVE_UP
@@ -63,7 +68,6 @@ public final class Standby {
   private final Self self;
   private final Witness witness;
   private final Backoff backoff;
-  private final long bootedAt;
   private final Map<Fingerprint, Report> reports = new HashMap<>();
 
   private final Map<Fingerprint, RoundTrip> roundTrips = new HashMap<>();
@@ -75,6 +79,7 @@ public final class Standby {
   private boolean seesLedger;
   private boolean isCalled;
   private boolean awaitsCall;
+  private boolean isHeldBack;
   private long heardSince;
   private long wellSince;
 
@@ -84,7 +89,6 @@ public final class Standby {
     this.backoff = backoff;
     this.disk = disk;
     this.now = now;
-    this.bootedAt = now;
     this.heardSince = now;
     this.wellSince = now;
     this.hasRival = !self.hasJustBooted;
@@ -115,9 +119,14 @@ public final class Standby {
     isCalled = toServe;
   }
 
-  /** Says whether it is to be called once it has caught up, so that it follows with no standby. */
+  /**
+   * Says whether it is to be called once it is fit, so that it follows with no standby. If it then
+   * hears of a copy at work, only that call will do, since a restart of that one looks like its
+   * end.
+   */
   public void prepare(boolean forACall) {
     awaitsCall = forACall;
+    isHeldBack |= forACall && !self.isPaired && !wasLast() && hearsAnother();
   }
 
   public void onReport(Endpoint keeper, Report report) {
@@ -129,30 +138,24 @@ public final class Standby {
     }
   }
 
-  public Verdict verdict() {
-    // A restore, a new log and a new key are an operator's doing. An empty disk may be an accident.
-    boolean isOrdered = !self.hasSigned() && (isCalled || disk.isFinal() || self.lastEpoch > 0);
+  /**
+   * @param hasLastRecovery whether the ledger is known to name no recovery that its log lacks
+   */
+  public Verdict verdict(BooleanSupplier hasLastRecovery) {
+    // A new log and a new key are an operator's doing. An empty disk may be an accident.
+    boolean isOrdered = !self.hasSigned() && (disk.isFinal() || self.lastEpoch > 0);
     if ((disk.isFinal() && disk.sawLoss()) || (!self.isPaired && isOrdered)) {
       return Verdict.START_UNASKED;
     }
-    boolean wasLast = latestEpoch <= self.lastEpoch || latestEpoch < self.firstEpoch;
-    if (!standsBy() && isEitherQuorum(LATELY_MILLIS, each -> wasLast || isGone(each))) {
-      return Verdict.RESUME;
+    Verdict byKeepers = byKeepers();
+    if (byKeepers == Verdict.FOLLOW || byKeepers == Verdict.GIVE_UP) {
+      return byKeepers;
     }
-    if (!self.isPaired) {
-      // It takes two, since one may lie.
-      long hearers = reports.keySet().stream().filter(that(OUTAGE_MILLIS, Report::heard)).count();
-      return hasRival && hearers > 1 && !awaitsCall ? Verdict.GIVE_UP : Verdict.FOLLOW;
-    }
-    if (seesLedger && hasJustHeard(this::hasOtherResigned)) {
-      return Verdict.SUCCEED;
-    }
-    if (isCalled) {
-      return Verdict.RELIEVE;
-    }
-    return now - wellSince >= OUTAGE_MILLIS && hasJustHeard(this::isSilent)
-        ? Verdict.TAKE_OVER
-        : Verdict.FOLLOW;
+    // Those that a recovery gave up may be a quorum, and any other may serve the recovered copy.
+    boolean isUnanimous =
+        byKeepers == Verdict.RESUME
+            && new Membership(keepers()).isAll(that(LATELY_MILLIS, this::leavesItTheLog));
+    return isUnanimous || hasLastRecovery.getAsBoolean() ? byKeepers : Verdict.FOLLOW;
   }
 
   /** Whether it is another copy's turn to serve. Otherwise it only waits to hear its keepers. */
@@ -162,13 +165,14 @@ public final class Standby {
             || (!disk.isFinal() && self.lastEpoch < Math.max(self.firstEpoch, latestEpoch)));
   }
 
-  /** Whether it reads the log. An empty disk may have to, to learn who its keepers are now. */
+  /** Whether it reads the log, as any copy does unless it is about to give up. */
   public boolean follows() {
-    return standsBy()
-        || awaitsCall
-        || (!self.hasSigned()
-            && now - bootedAt > OUTAGE_MILLIS
-            && !isEitherQuorum(LATELY_MILLIS, _ -> true));
+    return standsBy() || awaitsCall || !hearsAnother();
+  }
+
+  /** Whether it awaits a call, and has read all that the copy which held it back has left. */
+  public boolean hasOutlivedTheOther() {
+    return isHeldBack && isLogFree();
   }
 
   /** Whether it could take over now, but for the entries that it has yet to read. */
@@ -188,14 +192,56 @@ public final class Standby {
 
   /** Those that claim signed entries which it has not read. */
   public List<Endpoint> ahead() {
-    Predicate<Fingerprint> hasMore =
-        that(LATELY_MILLIS, each -> each.head().isSealed() && each.head().isAfter(disk.end()));
+    Predicate<Fingerprint> hasMore = that(LATELY_MILLIS, this::hasMore);
     return keepers().stream().filter(each -> hasMore.test(each.fingerprint())).toList();
   }
 
   public List<Endpoint> unheard() {
     Predicate<Fingerprint> answers = that(OUTAGE_MILLIS, _ -> true);
     return keepers().stream().filter(each -> !answers.test(each.fingerprint())).toList();
+  }
+
+  private Verdict byKeepers() {
+    if (!standsBy() && !isHeldBack && isLogFree()) {
+      return Verdict.RESUME;
+    }
+    if (self.isPaired && seesLedger && hasJustHeard(this::hasOtherResigned)) {
+      return Verdict.SUCCEED;
+    }
+    if (isCalled) {
+      return Verdict.RELIEVE;
+    }
+    if (!self.isPaired) {
+      return hasRival && hearsAnother() && !awaitsCall ? Verdict.GIVE_UP : Verdict.FOLLOW;
+    }
+    return now - wellSince >= OUTAGE_MILLIS && hasJustHeard(this::isSilent)
+        ? Verdict.TAKE_OVER
+        : Verdict.FOLLOW;
+  }
+
+  /** After another copy has run, only the log's own keepers count, and not those of a config. */
+  private boolean isLogFree() {
+    return wasLast() || disk.members().isNone()
+        ? isEitherQuorum(LATELY_MILLIS, this::leavesItTheLog)
+        : isQuorum(LATELY_MILLIS, this::leavesItTheLog);
+  }
+
+  /** What it has not read may name other keepers, so silence counts only at the end of the log. */
+  private boolean leavesItTheLog(Report report) {
+    return wasLast() || ((report.resigned() || isSilent(report)) && !hasMore(report));
+  }
+
+  private boolean wasLast() {
+    return latestEpoch <= self.lastEpoch || latestEpoch < self.firstEpoch;
+  }
+
+  private boolean hasMore(Report report) {
+    return report.head().isSealed() && report.head().isAfter(disk.end());
+  }
+
+  /** It takes two keepers, since one may lie. */
+  private boolean hearsAnother() {
+    return reports.keySet().stream().filter(that(OUTAGE_MILLIS, Report::heard)).count() > 1;
   }
 
   private boolean hasJustHeard(Predicate<Report> says) {
@@ -206,10 +252,6 @@ public final class Standby {
 
   private boolean hasOtherResigned(Report report) {
     return report.resigned() && report.promise().epoch() != self.lastEpoch;
-  }
-
-  private boolean isGone(Report report) {
-    return report.resigned() || isSilent(report);
   }
 
   private boolean isSilent(Report report) {

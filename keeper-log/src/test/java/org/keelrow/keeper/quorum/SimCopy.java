@@ -175,7 +175,7 @@ final class SimCopy implements LogFollower.Host {
   }
 
   private void decide() {
-    if (follower.decide() instanceof Takeover due) {
+    if (follower.decide(() -> true) instanceof Takeover due) {
       world.trace(this, due.why());
       connections.clear();
       node = new SimNode(world, machine, cache, due);

@@ -48,8 +48,10 @@ class StandbyVerdictTest {
     Standby restored = boot(false);
     restored.call(true);
 
-    assertThat(hear(restored, 0, true)).isEqualTo(Verdict.START_UNASKED);
+    assertThat(hear(restored, 0, true)).isEqualTo(Verdict.RELIEVE);
     assertThat(hear(boot(false), 0, true)).isEqualTo(Verdict.GIVE_UP);
+    assertThat(hear(boot(false), 0, false)).isEqualTo(Verdict.FOLLOW);
+    readTheLog();
     assertThat(hear(boot(false), 0, false)).isEqualTo(Verdict.RESUME);
   }
 
@@ -61,6 +63,7 @@ class StandbyVerdictTest {
 
     assertThat(hear(restored, 0, true)).isEqualTo(Verdict.FOLLOW);
     assertThat(restored.follows()).isTrue();
+    readTheLog();
     assertThat(hear(restored, 0, false)).isEqualTo(Verdict.RESUME);
   }
 
@@ -96,6 +99,10 @@ class StandbyVerdictTest {
     assertTrue(checks.get() <= 100, checks + " checks in one instant");
   }
 
+  private void readTheLog() {
+    disk = new Restored(head, new Membership(keepers), head, false, false, Set.of());
+  }
+
   private Standby boot(boolean isPaired) {
     var self = new Standby.Self(0, Position.FIRST_SEALED_EPOCH, isPaired, true);
     return new Standby(self, CheapSignatures.KEY.proofs(), new Backoff(), disk, now);
@@ -117,6 +124,6 @@ class StandbyVerdictTest {
               false);
       keepers.forEach(keeper -> standby.onReport(keeper, report));
     }
-    return standby.verdict();
+    return standby.verdict(() -> true);
   }
 }
