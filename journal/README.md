@@ -97,6 +97,7 @@ is a measurement, investigation or review, which decides no design.
 - [history-segments](history-segments.md): Moving history out of the live records, so that starts do not grow with age. **Current.**
 - [keeper-quorum](keeper-quorum.md): Three keepers of four, why no save is lost, and what the fourth costs. **Current.**
 - [sites](sites.md): Placing a network over three sites, and moving lost keepers with one command. **Current.**
+- [who-may-sign](who-may-sign.md): When a copy may sign an epoch, and so stop any other. **Current.**
 - [standbys](standbys.md): A second copy of a node that stays warm, and when it takes over. **Current.**
 - [keeper-protocol](keeper-protocol.md): The keeper's log, disk, heap and watchtower in detail, with its benchmarks. **Partly replaced** by [keeper-quorum](keeper-quorum.md).
 - [keeper-log](keeper-log.md): A log with one writer, on two keepers of three. **Replaced** by [keeper-quorum](keeper-quorum.md).

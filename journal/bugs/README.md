@@ -91,8 +91,12 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [prober-1](prober-1.md): A standby that waited for its operator's token stopped the command line.
 - [prober-2](prober-2.md): A treasury forgot a payment that it had reported as paid.
 - [prober-3](prober-3.md): A treasury paid twice for references that looked the same.
+- [restorer-1](restorer-1.md): A copy that a recovery had replaced came back, and stopped the recovered one.
+- [restorer-2](restorer-2.md): An old copy stopped the one at work, once that had changed three of its keepers.
 - [restorer-3](restorer-3.md): A portfolio trade for a quarter blanked the console's proposals and margin calls.
+- [restorer-4](restorer-4.md): A restored copy that could not work stopped the working one at that one's next restart.
 - [restorer-5](restorer-5.md): A second approver read that a small settlement took all of a collateral.
+- [restorer-6](restorer-6.md): `restore` refused the empty folder that `status` said to restore.
 - [retrier-1](retrier-1.md): After going back to 0.9.0, a signed payment was FAILED and then paid.
 - [retrier-2](retrier-2.md): The audit trail named whoever repeated a revoked approver's request.
 - [retrier-3](retrier-3.md): A payment that a restart had lost could not be rejected.
