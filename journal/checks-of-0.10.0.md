@@ -12,8 +12,10 @@ Models did all of this. Each reader had not written what it read.
 | The fixes of stored bytes, alarms, tokens and treasuries | prober-1 to 3. In two runs with faults and changes of release, 16,094 payments had no wrong balance. |
 | The fixes of requests and approvals | retrier-1 to 4. Two showed only after going back to 0.9.0, which read the new records and took them to mean something else. |
 | The fixes of first starts and recoveries | doubter-1 and 2 |
+| The fixes of curves, files and reports | appraiser-1 to 5, of which two moved money. Under kills and pauses across midnights, no figure changed in 1,492 reads of closed days. |
+| The fixes of `restore`, and some of the console's | restorer-1 to 6. In two runs with faults and seven restores, 3,100 requests under a second approver left no wrong balance. |
 
-The fixes of prices, curves, files, reports, readiness, margin steps, `restore` and the console have had no tester, and nor have the fixes of the last three rows' finds.
+The fixes of margin steps, readiness, prober-1 to 3, retrier-1 to 4 and doubter-1 were only read, and most of the console's not at all. No tester has tried the fixes of doubter-2, of the last two rows' finds or of the clients' hangs, or the changes for a quicker exit.
 
 ## The outside check, on 0.9.0
 
@@ -41,6 +43,18 @@ Three readers went through the tests that the fixes changed. They found all as s
 | `TinyPiecesTest` | As strict, but its helper now has the size of a share written in. |
 | The port of chaser-6's script | As strict only with `LATE=1`, and it does not check that its pause won the race. |
 | `RollingFromLastReleaseTest` | It is skipped in a clone that lacks 0.9.0's commit. |
+
+A fourth reader took the later changes. It also read those that hold work back in an exit, and found no loss and no wait without a bound.
+
+| test | verdict |
+|---|---|
+| The simulator's schedules | No audit changed. Nine seeds in 31 now also aim at rare situations, and in half of those with cheats the old cheats rest for up to four windows. The mutations were not run again. One kept seed had gained aims, which is mended. |
+| `PortfolioRulesTest`, and the simulator's model | They follow [a changed rule](bugs/appraiser-2.md), so a curve of the right index that lacks the months with lots may now close out. |
+| `ExitWorkTest`, `UnseenStatusesTest` | A few pots may wait five blocks, where they waited two. One case had stopped counting every party's events, which is mended. |
+| `CommitPaceTest` | As tight, around the new gap |
+| `LeftBehindTest` | As strict. It also accepts a copy that stops as fenced, and was not run in that form without its fix. |
+| `TinyPiecesTest` | As strict. It timed out once, probably because the audit trail had refused some of the commands that fill its share. |
+| `StandbyVerdictTest` | Two cases now read the log first, and a called copy gets another verdict with the same start. A different model read that, and found it as strict. |
 
 Nobody has read the changes to the portfolio's tests for margin-1 and margin-5, or these:
 

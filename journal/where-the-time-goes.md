@@ -79,3 +79,27 @@ that a proposal which waits in the hub's own queue of repayments counts as read,
 - **A keeper beside each hub.** Its network thread takes as much of the core as the hubs' parties do. `plan` cannot know which machine will be slow, and nothing moves a keeper away from one that is.
 - **Work cannot move.** Only a hub's own node can sign for it, so the exit ends when the slowest payer does. In the full market the median node needs 23 s for nine tenths of its repayments, so even with no tail these machines miss 20 s.
 - A keeper's search for due notices takes 2 to 3% of a core all the time. We did not find why.
+
+## As the manual of 0.9.0 gave it
+
+[Later runs](exit-on-small-machines.md) have replaced these figures.
+
+[`many-machines.toml`](../scenarios/many-machines.toml) ran [on separate virtual machines](../docs/internals/drill.md#on-many-machines), with real power cuts. The three replicas, the nine busiest
+nodes and one standby had four cores, and the other 102 machines had one core and 4 GiB. A round trip took 2 to 3 ms, and the hosts took a tenth of the cores on average and up to half of one.
+
+These figures are from one run, on a build from before this release's last change to the exit. **The audit was clean,** over 8.5 million operations, and all 2,145 stale claims were answered
+within a block. Only the takeover meets its goal.
+
+| | 0.9.0 | goal |
+|---|---|---|
+| Opening 1.5 million contracts | 1,827 s, and 176 never opened | 650 s |
+| 20,000 updates a second: p50 and p99 | 88 and 1,343 ms, and 0.14% were refused | p99 of 100 ms |
+| The busiest hub's machine is lost, and its standby serves | 3.9 s | 8 s |
+| Six machines lose power, and their nodes serve again | 20 to 31 s | 10 s |
+| Their two keepers count again | 33 and 36 s | 15 s |
+| Of 1.4 million updates around that cut, those with no outcome in 30 s, and others that failed | 23,130 and 22,263 | none |
+| An exit of 392,078 leases, 70 s later: half, nine tenths and all are repaid | 10, 40 and **98 s** | all in 20 s |
+| Of 1.4 million updates in that exit, those with no outcome in 30 s, and others that failed | 8 and 22,424 | none |
+
+With that last change, the same machines repaid nine tenths of 380,000 leases in 17 s, and all in **71 s**. That run was easier, since it used [a smaller book](../scenarios/exit-on-many.toml) and no
+machine failed. In both, the last to pay were hubs on the slowest one-core machines. [The journal](where-the-time-goes.md) says where the time went.
