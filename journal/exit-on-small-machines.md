@@ -42,7 +42,7 @@ On a one-core machine of hubs the parties had 11% of the core in an exit. The ke
 | **Hubs gather on the larger machines, and one-core ones run only keepers** | 20.3 s, of which all but one trader's node took 16 | A node has 33 hubs and not 5, so its loss stops more. It needs such machines. |
 | [A one-core keeper rests for 80 ms a round](alternatives/full-core-switches.patch) during the exit | 19.8 s | Every node's saves wait, so the median update took three times as long as at that run's peak. |
 
-**Choice.** The first, as `HubMachines`. It repays as soon, and updates are quicker at all times, since no keeper shares a core. The book also opened in 162 s, against 220 to 286. Its keepers answered every stale claim within a block.
+**Choice.** The first, as `HubMachines`. It repays as soon, and its updates were the quickest of these runs, at peak and in the exit. The book also opened in 162 s, against 220 to 286. Its keepers answered every stale claim within a block.
 
 We switched the second on by hand for 31 s, since a keeper is not told how full blocks are. Its defence was not audited. It left those machines a fifth idle, so a shorter rest would do as well for less. **For a network
 that has only one-core machines it is the step to try,** with a signal of its own. `plan` leaves such a network as it was. Giving half of its hubs' machines to keepers would double each node's leases, and by the model's figures gain nothing.
@@ -78,10 +78,13 @@ Shares are up to the 90%. The first column's are of the median machine, and the 
 |---|---|---|
 | Second run: a slow machine of traders. Its host took a quarter of the core, and it refused 8,893 updates before any fault. Its mail was 55 s old when the exit began, and its parties had 12% of the core. | 30.2 | 30.4 |
 | Second run: one that had lost power, and served again only 18 s before the exit, in unoptimised code | 18.6 | 23.0 |
-| Second run: every other node | 12.7 at most, of those that we read | 14.9 at most |
+| Second run: every other node | 12.7 at most | 14.9 at most |
 | First run: a slow machine of traders, and then one that had lost power | 18.0; 15.0 | 18.5; 16.4 |
 
 We cannot tell from two sets of machines whether the later changes made that slow machine better or worse. The typical node finished 1.4 s sooner, about as much as the last pot came sooner.
+
+**The power cut cost more than in 0.9.0's run.** The four traders' nodes served again after 26 to 42 s and 21 to 53 s, against 20 to 31, and 74,227 and 105,292 updates failed around it, against 45,393. One spent 12 s on its
+API, 7 on its keepers and 17 on loading. We did not find whether that is the machines or this release's checks at a start.
 
 ## What stands in the way
 
@@ -95,5 +98,5 @@ We cannot tell from two sets of machines whether the later changes made that slo
 ## Wrong guesses
 
 - We expected keepers that give way to slow the repayments, which wait for saves too. Slow saves made every node commit less often, and the packets that this spared were worth more.
-- We expected the large hubs to be the new tail. They were a quarter to a third idle, with a flat profile.
+- We expected the large hubs to be the new tail. They were idle for a quarter of the time or more, with a flat profile.
 - We expected the cipher to be most of what cold code costs. It was 5%.

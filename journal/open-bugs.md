@@ -75,6 +75,7 @@
 | A price that the node adds for a running month passes no check for jumps, and `post-curve` does not print it. | By reading |
 | A slip that is dated yesterday, and corrected under today's date within four hours, escapes the check of [margin-3](bugs/margin-3.md). A refusal shows three doubts, so `--confirm` can accept a fourth unseen. | By reading |
 | A restored copy that lacks a key replaces the old one if it boots while that one is down. After a recovery by 0.9.0, [restorer-1](bugs/restorer-1.md) can still happen. | [By reading](who-may-sign.md) |
+| After a power cut, one-core nodes of the full market served again after 21 to 53 s, against 20 to 31 s in 0.9.0's run on other machines. | [Seen in two runs](exit-on-small-machines.md#where-the-time-goes), and not traced |
 | A node that needs over a window for an exit still makes itself more work. Closes and renewals through a slow hub need two or three times their mail, and margin steps probably do too. | [In the simulator](no-wait-makes-work.md) |
 | After a verdict that is six hours late, a removal that is lost twice at a neighbour that stays late gets no third try before their channel is claimed. | By reading |
 | The console's check for a twin skips contracts' payments and portfolio trades. A treasury may take `Łódź` and `Lodz` for different references. | By reading |
