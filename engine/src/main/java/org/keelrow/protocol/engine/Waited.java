@@ -35,14 +35,14 @@ public record Waited(Params params, long from, long to) {
               long ageMs,
               var ageBy,
               var scope,
-              var onlyAMark) ->
+              var sentAs) ->
           new Command.Update(
               contract,
               operation,
               ageMs + (to - from - 1) * params.blockMs(),
               ageBy,
               whatIsLeft(scope),
-              onlyAMark);
+              sentAs);
       case Command.Settle(var contract, var gain, var scope) ->
           new Command.Settle(contract, gain, whatIsLeft(scope));
       // A change of path alone gives nobody an option, so only a lifetime that was chosen is cut.

@@ -113,10 +113,10 @@ public sealed interface Command {
    *
    * @param ageMs how long ago the first try was sent, which is no part of what is asked
    * @param ageBy where that age is from, likewise
-   * @param onlyAMark whether it was let in as a mark, which needs no limit or approval; likewise
+   * @param sentAs what its host let it in as, likewise. A mark needs no limit or approval.
    */
   record Update(
-      Hash contract, Blob operation, long ageMs, AgeBy ageBy, Ask.Scope scope, boolean onlyAMark)
+      Hash contract, Blob operation, long ageMs, AgeBy ageBy, Ask.Scope scope, Urgency sentAs)
       implements OnContract {
     /** Where a try's age is from. */
     public enum AgeBy {
@@ -135,7 +135,11 @@ public sealed interface Command {
     }
 
     public Update(Hash contract, Blob operation, long ageMs, Ask.Scope scope) {
-      this(contract, operation, ageMs, AgeBy.ID, scope, false);
+      this(contract, operation, ageMs, AgeBy.ID, scope, Urgency.ORDINARY);
+    }
+
+    public boolean onlyAMark() {
+      return sentAs == Urgency.MARK;
     }
 
     public boolean mayBeAMark() {
@@ -147,7 +151,7 @@ public sealed interface Command {
     }
 
     public Update aged(long ms, AgeBy by) {
-      return new Update(contract, operation, ms, by, scope, onlyAMark);
+      return new Update(contract, operation, ms, by, scope, sentAs);
     }
 
     @Override

@@ -20,6 +20,12 @@ public record Step(Side by, long id, Kind kind, Blob operation, long gain, Hash 
     implements Writable {
   public static final int MAX_OPERATION = 128;
 
+  /** The id of a margin step that the first end's node asks for by itself ends in this. */
+  public static final int MARGIN_TAG = 0x6d61726e;
+
+  /** Likewise for a move to other hubs. */
+  public static final int MOVE_TAG = 0x6d6f7665;
+
   /** What a step does. */
   public enum Kind {
     APPLY,
@@ -41,6 +47,11 @@ public record Step(Side by, long id, Kind kind, Blob operation, long gain, Hash 
     Blob operation = Blob.read(in, MAX_OPERATION);
     return new Step(
         by, id, kind, operation, in.signedCents(), kind == Kind.MOVE ? Hash.read(in) : Hash.ZERO);
+  }
+
+  /** Whether an id has one of the tags. The end that makes a step can choose any id. */
+  public static boolean isTagged(long id) {
+    return (int) id == MARGIN_TAG || (int) id == MOVE_TAG;
   }
 
   public Step onto(Hash newLease) {

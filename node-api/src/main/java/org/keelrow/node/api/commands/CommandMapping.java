@@ -39,6 +39,7 @@ import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Route;
+import org.keelrow.protocol.command.Urgency;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.crypto.Signature;
 import org.keelrow.protocol.doc.ContractTerms;
@@ -102,7 +103,7 @@ final class CommandMapping {
               request.getAgeMs(),
               MarkAges.sourceOf(request),
               scope(request),
-              request.getUpdate().getOperation().hasMark());
+              urgencyOf(request.getUpdate().getOperation()));
       case SETTLE -> settle(request.getSettle(), scope(request));
       case REROUTE ->
           new Command.Reroute(
@@ -169,6 +170,17 @@ final class CommandMapping {
       case SET_POLICY, PUBLISH -> new Command.Summarise(false);
       case COMMAND_NOT_SET -> throw ApiError.invalid("the request has no command");
     };
+  }
+
+  /** Only the API's form of an operation tells what it is for. */
+  private static Urgency urgencyOf(Operation operation) {
+    if (operation.hasMark()) {
+      return Urgency.MARK;
+    }
+    return operation.hasCollateral()
+            || (operation.hasPortfolio() && !operation.getPortfolio().hasTrade())
+        ? Urgency.PROTECTIVE
+        : Urgency.ORDINARY;
   }
 
   /** A request's command alone, as the same bytes in each repeat. */
