@@ -31,7 +31,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [chaser-12](chaser-12.md): A treasury paid a reference twice over a gap in its history.
 - [chaser-13](chaser-13.md): A mark that was done was `FAILED` when a read-only token repeated it.
 - [chaser-14](chaser-14.md): Revoked tokens' proposals keep their places.
-- [chaser-15](chaser-15.md): A signed step stays undecided if its node goes off just after three keepers are replaced.
+- [chaser-15](chaser-15.md): A signed step stayed undecided if its node went off just after three keepers were replaced.
 - [chaser-16](chaser-16.md): A restored copy that could not bind its API stopped the copy that worked, and both stayed down.
 - [chaser-17](chaser-17.md): The runbook's copy of a replica's data can stop the ledger.
 - [chaser-18](chaser-18.md): An ask that was refused as overload began its lifetime again.
@@ -44,6 +44,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [delta-4](delta-4.md): A standby whose disk ended no sync said that it was ready.
 - [doubter-1](doubter-1.md): A yes to recover undid a later recovery that it had not shown.
 - [doubter-2](doubter-2.md): A hung copy that a restore replaced refills blank keepers.
+- [flake-2](flake-2.md): A test expected a proposal to be saved within two seconds.
 - [gadfly-1](gadfly-1.md): One lying keeper keeps a standby from taking over.
 - [gadfly-2](gadfly-2.md): One lying keeper turns a restart of a node with a standby into an outage.
 - [gadfly-3](gadfly-3.md): A portfolio's second end tied up five stakes of the first end's.

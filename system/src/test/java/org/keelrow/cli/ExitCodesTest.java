@@ -226,6 +226,7 @@ class ExitCodesTest {
     as("shipowner", "policy --distrust charterer").done();
     try {
       as("charterer", settle + " --wait 1s").failed(3);
+      await("shipowner", "contract list --waiting", "settle, with your gain");
     } finally {
       as("shipowner", "policy --trust charterer").done();
     }
@@ -275,7 +276,7 @@ class ExitCodesTest {
     String transfer = "transfer london 5 --wait 1s --request-id ";
     as("charterer", "transfer london 5 --request-id sent").done();
     as("charterer", transfer + "sent" + second).failed(3);
-    as("charterer", transfer + "unsent" + second).failed(1);
+    as("charterer", "transfer london 5 --request-id unsent" + second).failed(1);
     as("charterer", transfer + "sent --token-file " + token("other", "miller", "admin")).failed(3);
   }
 

@@ -60,7 +60,7 @@ class KeptMachineOf09Test extends KeptStepsTestBase {
     String mark = "contract mark LIVE 25.20 --confirm --as trader-0 --token-file " + token;
     keelrow(mark).done();
     String pay = "transfer trader-2 300 --request-id across";
-    String proposal = proposalOf(by("ann", pay + " --wait 2s"));
+    String proposal = proposalOf(() -> by("ann", pay + " --wait 2s"));
     Path backup = elsewhere.resolve("traders.backup");
     String passphrase = " --passphrase-file " + passphrase();
     keelrow("backup " + backup + " --node traders-0" + passphrase).done();
@@ -102,7 +102,7 @@ class KeptMachineOf09Test extends KeptStepsTestBase {
 
     // The day's amount is still used up.
     String pay = "transfer trader-2 200 --request-id proposed";
-    by("ben", "proposal approve " + proposalOf(by("ann", pay + " --wait 2s"))).done();
+    by("ben", "proposal approve " + proposalOf(() -> by("ann", pay + " --wait 2s"))).done();
     by("ann", pay).done();
     by("ann", "transfer trader-2 900 --request-id counted").done();
     assertThat(paymentsFromTheFirm()).containsExactly("900.00", "200.00");
@@ -135,15 +135,6 @@ class KeptMachineOf09Test extends KeptStepsTestBase {
 
   private Outcome by(String holder, String line) {
     return keelrow(line + " --as trader-4 --token-file " + folder.resolve(holder + ".token"));
-  }
-
-  private static String proposalOf(Outcome pending) {
-    return Pattern.compile("proposal (\\w+)")
-        .matcher(pending.failed(3))
-        .results()
-        .findFirst()
-        .orElseThrow()
-        .group(1);
   }
 
   private Path passphrase() {

@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -78,6 +80,16 @@ abstract class OnAMachineTestBase {
         && System.nanoTime() - end < 0);
     assertThat(outcome.out()).as(outcome.err()).contains(text);
     assertThat(outcome.exit()).as(outcome.out()).isEqualTo(exit);
+  }
+
+  /**
+   * Repeats a request with an id and a short wait until it names its proposal, which a node does
+   * only once that is saved. Every try must be left pending.
+   */
+  static String proposalOf(Callable<Outcome> request) throws Exception {
+    Matcher named = Pattern.compile("second approval, as proposal (\\w+)").matcher("");
+    await("a proposal", () -> named.reset(request.call().failed(3)).find());
+    return named.group(1);
   }
 
   static void await(String what, Callable<Boolean> done) throws Exception {

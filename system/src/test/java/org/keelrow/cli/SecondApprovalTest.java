@@ -30,7 +30,7 @@ class SecondApprovalTest extends OnAMachineTestBase {
 
     by("ann", "transfer alice 900").done();
     String pay = "transfer alice 200 --request-id wire-2";
-    String id = find("proposal (\\w+)", by("ann", pay + " --wait 5s").failed(3));
+    String id = proposalOf(() -> by("ann", pay + " --wait 2s"));
     assertThat(keelrow("token create --as bob --role admin").failed(1)).contains("second approval");
 
     Site site = new Site(folder);
@@ -42,7 +42,8 @@ class SecondApprovalTest extends OnAMachineTestBase {
       assertThat(by("ann", "proposal approve " + id).failed(1)).contains("cannot approve");
       by("ben", "proposal approve " + id).done();
       by("ann", pay).done();
-      assertThat(by("ann", "transfer alice 101 --wait 5s").failed(3)).contains("second approval");
+      assertThat(proposalOf(() -> by("ann", "transfer alice 101 --request-id more --wait 2s")))
+          .isNotEqualTo(id);
       assertThat(by("ben", "token audit").done())
           .containsPattern(ben + " .*approved .*wire-2 .*token " + ann);
     } finally {
