@@ -343,7 +343,7 @@ class ExitWorkTest {
   @ValueSource(booleans = {true, false})
   void inARushAFewRemovalsWaitForTheRestOfTheirChannelsAndNoLonger(boolean lastIsFull) {
     leaveWithHalfOfEachChannelStillToCome();
-    run(3);
+    run(2);
 
     assertThat(events(LEFT_HUB, Event.Kind.UNLOCKED)).isZero();
     closeChannel(RIGHT_HUB);
@@ -357,14 +357,14 @@ class ExitWorkTest {
 
   @Tag(SMALL_BOOK)
   @Test
-  void theyWaitForPotsThatNeverComeOnlyForASixthOfAWindow() {
+  void theyWaitForPotsThatNeverComeOnlyForTwoBlocks() {
     leaveWithHalfOfEachChannelStillToCome();
     run(1);
     parties.get(LEFT_HUB).party().onCommand(0, "", new Command.Summarise(false));
     Summary summary = (Summary) parties.flush(LEFT_HUB).confirmations().getFirst().reply();
     assertThat(summary.height()).as("the totals lack some pots").isLessThan(parties.height());
 
-    run(parties.network.params().window() / 6);
+    run(2);
     assertThat(events(LEFT_HUB, Event.Kind.UNLOCKED)).isEqualTo(book);
   }
 

@@ -294,14 +294,6 @@ public record Margins(Params params) {
   }
 
   /**
-   * The longest that a few pots wait for the rest of their channel's, while the ledger has more
-   * hand-offs than a block holds. The neighbour has not begun to ask by then.
-   */
-  public long versionWait() {
-    return Math.max(2, repeatWait() / 2);
-  }
-
-  /**
    * The longest that a repayment or renewal waits in a queue, here or at a peer that says it is
    * late, before it is treated as lost. Most of the patience with that peer is then still left.
    */

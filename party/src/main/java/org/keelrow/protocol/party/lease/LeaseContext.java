@@ -46,7 +46,6 @@ final class LeaseContext extends MachineContext {
     unseen =
         new UnseenStatuses(
             account,
-            margins.versionWait(),
             (neighbour, gone) -> ComingPots.areExpected(this, store, neighbour, gone),
             removal -> Repayments.inItsTurn(this, removal));
     LeaseIndex preload = setup.leaseIndex();

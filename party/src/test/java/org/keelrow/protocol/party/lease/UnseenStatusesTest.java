@@ -11,23 +11,21 @@ import org.keelrow.protocol.crypto.Hash;
 class UnseenStatusesTest {
   private static final List<Integer> PATH = List.of(0, 1, 2, 3);
 
-  private final UnseenStatuses unseen =
-      new UnseenStatuses(0, 3, (_, _) -> this.expectsMore, _ -> {});
+  private final UnseenStatuses unseen = new UnseenStatuses(0, (_, _) -> this.expectsMore, _ -> {});
   private boolean expectsMore = true;
   private long height;
   private int leases;
 
   @Test
-  void aFewWaitForTheLastOfTheirChannelEvenPastABlockThatBringsNone() {
-    assertThat(List.of(dueAfter(2), dueAfter(0))).containsExactly(0, 0);
+  void aFewWaitOnlyForTheLastOfTheirChannel() {
+    assertThat(dueAfter(2)).isZero();
     expectsMore = false;
     assertThat(dueAfter(1)).isEqualTo(3);
   }
 
   @Test
-  void aTrickleWaitsNoLongerThanItMay() {
-    assertThat(List.of(dueAfter(1), dueAfter(1), dueAfter(0), dueAfter(0)))
-        .containsExactly(0, 0, 0, 2);
+  void aTrickleWaitsForTwoBlocksAtMost() {
+    assertThat(List.of(dueAfter(1), dueAfter(1), dueAfter(1))).containsExactly(0, 0, 3);
   }
 
   @Test
