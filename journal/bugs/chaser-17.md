@@ -1,11 +1,16 @@
-# chaser-17: the runbook's copy of a replica's data can stop the ledger
-
-**Open.** No fix has been tried.
+# chaser-17: the runbook's copy of a replica's data could stop the ledger
 
 **Found by** a model that tested 0.9.0 on real processes.
 
 **How it showed.** After a newcomer's `data` was copied to a founder, that replica waited for a removed founder, and no block was made.
 
-**Cause,** by reading. `data/replicas` holds its owner's config, and `KnownSeats` takes the difference for an edit.
+**Cause.** `data/replicas` holds its owner's config, and `KnownSeats` took the difference from the founder's for an edit.
 
-**Test.** `KnownSeatsTest.aCopyOfANewcomersDataSeatsNoRemovedFounder`, which is expected to fail.
+**Fix.** A replica ends that file with its fingerprint, and takes no edit from another's. It also saves each edit that it takes, so that a copy has them. Release 0.9.0 skips those last bytes.
+
+**Weighed.** Preferring `data.replicas`, which lies beside the config, needs no mark. It fails for a founder whose whole disk was lost, which is the runbook's case. Taking no edit without that file
+would lose the edits of a replica whose folder is read-only.
+
+**Tests.** `KnownSeatsTest.aCopyOfANewcomersDataSeatsNoRemovedFounder`, with and without that file, and `aCopyOfAReplicasDataHasTheEditsThatItTook`.
+
+**What is left.** A copy from a replica that has never run 0.10.0 has no mark.

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.ledger.wire.RecordFrames;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
@@ -33,9 +34,24 @@ public final class KnownSeats {
   private static final int FORMAT = 1;
   private static final int MOST_EARLIER = 64;
 
+  private record Stored(
+      Path from,
+      List<Endpoint> configured,
+      Seats seats,
+      List<Seats> earlier,
+      @Nullable Fingerprint owner) {
+    boolean isOfOtherThan(@Nullable Fingerprint replica) {
+      return owner != null && replica != null && !owner.equals(replica);
+    }
+  }
+
   private final Path file;
   private final Path copy;
   private final boolean mayStartOver;
+
+  /** A replica names itself in its file, since its {@code data} may be copied to another. */
+  private final @Nullable Fingerprint owner;
+
   private volatile Seats seats;
 
   // Guarded by this.
@@ -50,23 +66,29 @@ public final class KnownSeats {
    * @param listed by the config, which may have been edited since the file was written
    */
   public KnownSeats(Path data, List<Endpoint> listed) {
-    this(data, listed, true);
+    this(data, listed, true, null);
   }
 
   /** A replica never goes back to its config alone, since it would then count another majority. */
-  public static KnownSeats ofReplica(Path data, List<Endpoint> listed) {
-    return new KnownSeats(data, listed, false);
+  public static KnownSeats ofReplica(Path data, List<Endpoint> listed, Fingerprint identity) {
+    return new KnownSeats(data, listed, false, identity);
   }
 
-  private KnownSeats(Path data, List<Endpoint> listed, boolean mayStartOver) {
+  private KnownSeats(
+      Path data, List<Endpoint> listed, boolean mayStartOver, @Nullable Fingerprint owner) {
     this.mayStartOver = mayStartOver;
+    this.owner = owner;
     this.file = data.resolve("replicas");
     this.configured = listed;
     this.seats = Seats.founding(listed);
     this.copy = copyBeside(data);
-    boolean hasFile = takeIfLater(file);
-    boolean hasCopy = takeIfLater(copy);
-    unsaved = hasFile != hasCopy;
+    Optional<Stored> inData = read(file);
+    Optional<Stored> beside = read(copy);
+    Optional<Stored> own = inData.filter(stored -> !stored.isOfOtherThan(owner));
+    Stream.of(own, beside, inData).flatMap(Optional::stream).forEach(this::takeIfLater);
+    unsaved =
+        inData.isPresent() != beside.isPresent()
+            || (owner != null && inData.filter(stored -> owner.equals(stored.owner)).isEmpty());
     configure(listed);
   }
 
@@ -74,32 +96,40 @@ public final class KnownSeats {
     return data.resolveSibling(data.getFileName() + ".replicas");
   }
 
-  /** Says whether the file could be read. */
-  private boolean takeIfLater(Path from) {
+  private static Optional<Stored> read(Path from) {
     try (InputStream stored = Files.newInputStream(from)) {
       In in = new In(RecordFrames.read(stored, 0)).format(FORMAT);
-      List<Endpoint> listedThen = Seats.read(in).replicas();
-      Seats read = Seats.read(in);
-      List<Seats> before = in.list(MOST_EARLIER, Seats::read);
-      if (!learnt || read.version() > seats.version()) {
-        configured = listedThen;
-        seats = read;
-        earlier.clear();
-        earlier.addAll(before);
-        learnt = true;
-      }
-      return true;
+      return Optional.of(
+          new Stored(
+              from,
+              Seats.read(in).replicas(),
+              Seats.read(in),
+              in.list(MOST_EARLIER, Seats::read),
+              in.isDone() ? null : Fingerprint.of(in.raw(Fingerprint.BYTES))));
     } catch (NoSuchFileException nothingLearnt) {
       // It goes by the config.
     } catch (IOException | Malformed e) {
       LOG.warn("Doing without the replicas in {}, which cannot be read: {}", from, e.toString());
     }
-    return false;
+    return Optional.empty();
+  }
+
+  private void takeIfLater(Stored stored) {
+    if (!learnt || stored.seats.version() > seats.version()) {
+      // How another's config differs from this one is no edit.
+      if (stored.from.equals(copy) || !stored.isOfOtherThan(owner)) {
+        configured = stored.configured;
+      }
+      seats = stored.seats;
+      earlier.clear();
+      earlier.addAll(stored.earlier);
+      learnt = true;
+    }
   }
 
   public static KnownSeats of(ProcessConfig config) {
     return new KnownSeats(
-        config.data(), config.ledger(), config.role() != ProcessConfig.Role.LEDGER);
+        config.data(), config.ledger(), config.role() != ProcessConfig.Role.LEDGER, null);
   }
 
   /** Another file of that process's data. */
@@ -166,7 +196,7 @@ public final class KnownSeats {
   /** What its file holds once it {@link #isLearnt}. */
   public synchronized byte[] stored() {
     Out out = new Out().u8(FORMAT).put(Seats.founding(configured)).put(seats).list(earlier);
-    return RecordFrames.frame(0, out.toBytes());
+    return RecordFrames.frame(0, (owner == null ? out : out.raw(owner.bytes())).toBytes());
   }
 
   /** Takes an edit of the config. A new card that fits no seat makes it go by the config alone. */
@@ -179,6 +209,7 @@ public final class KnownSeats {
         learnt &= seat.isPresent() || !mayStartOver;
       }
     }
+    unsaved |= owner != null && !listed.equals(configured);
     configured = listed;
     seats = learnt ? new Seats(seats.version(), next) : Seats.founding(listed);
   }

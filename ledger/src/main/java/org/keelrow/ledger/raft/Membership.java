@@ -39,7 +39,7 @@ public final class Membership {
   public Membership(
       Path data, List<Endpoint> listed, Fingerprint identity, @Nullable Integer seat) {
     requireDistinct(listed);
-    this.known = KnownSeats.ofReplica(data, listed);
+    this.known = KnownSeats.ofReplica(data, listed, identity);
     this.tenures = new Tenures(data.resolve("tenures"));
     this.identity = identity;
     this.founder = seat == null;

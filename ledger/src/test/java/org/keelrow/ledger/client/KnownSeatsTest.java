@@ -10,12 +10,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.net.Address;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.protocol.crypto.Hash;
-import org.opentest4j.AssertionFailedError;
 
 class KnownSeatsTest {
   private final List<Endpoint> cards =
@@ -38,7 +38,7 @@ class KnownSeatsTest {
   @Test
   void anEditOfTheFoundersListChangesOneSeatAndKeepsTheNewcomers() {
     var moved = new Endpoint(Address.loopback(99), cards.get(0).fingerprint());
-    Seats seats = KnownSeats.ofReplica(data, List.of(moved, cards.get(5), cards.get(2))).seats();
+    Seats seats = founder(List.of(moved, cards.get(5), cards.get(2))).seats();
     assertThat(seats.replicas())
         .containsExactly(moved, cards.get(5), cards.get(2), cards.get(3), cards.get(4));
   }
@@ -47,35 +47,59 @@ class KnownSeatsTest {
   void aListThatFitsNoSeatIsTakenByAMemberAndNotByAReplica() {
     List<Endpoint> other = cards.subList(5, 6);
     assertThat(new KnownSeats(data, other).seats().replicas()).isEqualTo(other);
-    assertThat(KnownSeats.ofReplica(data, other).seats()).isEqualTo(five);
+    assertThat(founder(other).seats()).isEqualTo(five);
   }
 
   @Test
   void anOldOrEmptyDiskStillKnowsWhoIsLeft() throws IOException {
     byte[] old = Files.readAllBytes(data.resolve("replicas"));
     Seats left = new Seats(2, five.seats().subList(2, 5));
-    KnownSeats.ofReplica(data, cards.subList(0, 3)).learn(left);
+    founder(cards.subList(0, 3)).learn(left);
 
     Files.write(data.resolve("replicas"), old);
-    assertThat(KnownSeats.ofReplica(data, cards.subList(0, 3)).seats()).isEqualTo(left);
+    assertThat(founder(cards.subList(0, 3)).seats()).isEqualTo(left);
     Files.delete(data.resolve("replicas"));
-    assertThat(KnownSeats.ofReplica(data, cards.subList(0, 3)).seats()).isEqualTo(left);
+    assertThat(founder(cards.subList(0, 3)).seats()).isEqualTo(left);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "chaser-17: another replica's config in the file is taken for an edit",
-      withExceptions = AssertionFailedError.class)
-  void aCopyOfANewcomersDataSeatsNoRemovedFounder(@TempDir Path elsewhere) throws IOException {
+  @ParameterizedTest(name = "the founder has kept the copy beside its data: {0}")
+  @ValueSource(booleans = {true, false})
+  void aCopyOfANewcomersDataSeatsNoRemovedFounder(boolean hasItsCopy, @TempDir Path elsewhere)
+      throws IOException {
     List<Endpoint> founders = cards.subList(0, 3);
     List<Endpoint> today = List.of(cards.get(0), cards.get(4), cards.get(5));
     var seats = new Seats(9, Seats.founding(today).seats());
-    KnownSeats.ofReplica(data, founders).learn(seats);
-    KnownSeats.ofReplica(elsewhere.resolve("data"), today).learn(seats);
+    founder(founders).learn(seats);
+    KnownSeats.ofReplica(elsewhere.resolve("data"), today, cards.get(5).fingerprint()).learn(seats);
 
     Files.write(data.resolve("replicas"), Files.readAllBytes(elsewhere.resolve("data/replicas")));
+    if (!hasItsCopy) {
+      Files.delete(KnownSeats.copyBeside(data));
+    }
 
-    assertThat(KnownSeats.ofReplica(data, founders).seats()).isEqualTo(seats);
+    KnownSeats started = founder(founders);
+    assertThat(started.seats()).isEqualTo(seats);
+    started.save();
+    assertThat(new KnownSeats(data, founders).seats()).as("for a command").isEqualTo(seats);
+  }
+
+  @Test
+  void aCopyOfAReplicasDataHasTheEditsThatItTook(@TempDir Path elsewhere) throws IOException {
+    List<Endpoint> edited = List.of(cards.get(0), cards.get(5), cards.get(2));
+    KnownSeats running = founder(cards.subList(0, 3));
+    running.save();
+    running.configure(edited);
+    running.save();
+
+    Files.copy(data.resolve("replicas"), elsewhere.resolve("replicas"));
+
+    assertThat(KnownSeats.ofReplica(elsewhere, edited, cards.get(2).fingerprint()).seats())
+        .isEqualTo(running.seats())
+        .isNotEqualTo(five);
+  }
+
+  private KnownSeats founder(List<Endpoint> listed) {
+    return KnownSeats.ofReplica(data, listed, cards.getFirst().fingerprint());
   }
 
   @Test
