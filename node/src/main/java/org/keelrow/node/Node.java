@@ -20,7 +20,6 @@ import org.keelrow.keeper.client.KeeperLog;
 import org.keelrow.keeper.client.LastSave;
 import org.keelrow.keeper.client.StandbyState;
 import org.keelrow.keeper.client.Takeover;
-import org.keelrow.keeper.quorum.Membership;
 import org.keelrow.keeper.quorum.Standby;
 import org.keelrow.keeper.seal.LogKey;
 import org.keelrow.keeper.seal.Signatures;
@@ -49,13 +48,11 @@ import org.keelrow.protocol.chain.Genesis;
 import org.keelrow.protocol.chain.Network;
 import org.keelrow.protocol.chain.Submission;
 import org.keelrow.protocol.codec.Blob;
-import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.CheckedOnce;
 import org.keelrow.protocol.crypto.Ed25519;
-import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.crypto.Signer;
 import org.keelrow.protocol.engine.Credits;
 import org.keelrow.protocol.engine.Sentry;
@@ -129,6 +126,7 @@ public final class Node implements Host, AutoCloseable {
   private final Transport transport;
   private final Peers peers;
   private final Crew crew;
+  private final KeepersCheck keepersCheck;
   private final Checkup checkup;
   private final NodeVitals vitals;
   private final StandbyView standbyView;
@@ -225,13 +223,8 @@ public final class Node implements Host, AutoCloseable {
     for (int i = 0; i < Math.clamp(signers.size(), 1, config.threads()); i++) {
       shards.add(new Shard(crew, outlets, tally, network.params(), credits));
     }
-    this.checkup =
-        new Checkup(
-            this,
-            this::submitOwn,
-            new KeepersCheck(saver, this::keepersInConfig),
-            vitals,
-            signers.size());
+    this.keepersCheck = new KeepersCheck(saver, this::keepersInConfig, store, hosted.keySet());
+    this.checkup = new Checkup(this, this::submitOwn, keepersCheck, vitals, signers.size());
     this.bookmarks = new Bookmarks(config.data(), saver::append);
     problems.watch(cache.damage()::problem).watch(bookmarks::problem).watch(history::problem);
 
@@ -260,7 +253,7 @@ public final class Node implements Host, AutoCloseable {
                         policy,
                         () -> overQuota)
                     .with(invitations)
-                    .keptBy(this::keeperFingerprints)
+                    .keptBy(keepersCheck::voters)
                     .reportingTo((record, invariant) -> onBreach(account, record, invariant))
                     .from(preloadOf(account)));
     feed.followFounders(genesis);
@@ -329,13 +322,6 @@ public final class Node implements Host, AutoCloseable {
   /** Changes to these keepers, also while it starts. */
   public void useKeepers(List<Endpoint> next) {
     keepers = KeeperLog.checked(next);
-  }
-
-  /** Those that vote now, and so hold a notice. The config's may not have joined yet. */
-  private List<Hash> keeperFingerprints() {
-    return saver.keepers().keepers().stream()
-        .map(each -> In.decode(each.fingerprint().bytes(), Hash::read))
-        .toList();
   }
 
   /**
@@ -441,13 +427,11 @@ public final class Node implements Host, AutoCloseable {
 
   Standing standing() {
     if (state.get() == State.SERVING && saver.hasQuorum()) {
-      Membership saved = saver.keepers();
-      List<Endpoint> settled = saved.next().isEmpty() ? saved.keepers() : List.of();
       return new Standing(
           Standing.Duty.SERVING,
           saver.epoch(),
           peers.self(),
-          settled.stream().map(Endpoint::fingerprint).toList());
+          keepersCheck.settled().stream().map(Endpoint::fingerprint).toList());
     }
     OptionalLong others = standingBy.othersEpoch();
     Standing.Duty duty = others.isPresent() ? Standing.Duty.STANDBY : Standing.Duty.NONE;

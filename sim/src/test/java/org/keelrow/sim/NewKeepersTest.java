@@ -5,13 +5,11 @@ import static org.keelrow.sim.Scene.ALICE;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.message.ContractMessage;
 import org.keelrow.protocol.store.Notices;
-import org.opentest4j.AssertionFailedError;
 
 /** Only the keepers that a notice names may send it, and the node may go off at any time. */
 class NewKeepersTest {
@@ -26,15 +24,7 @@ class NewKeepersTest {
           new Params(Plan.BLOCK_MS, 40, WINDOW, 240 * WINDOW, Params.AS_MANY_AS_FIT, 1, 500));
 
   @Test
-  void aNoticeNamesThemInTheEnd() {
-    assertEquals(List.of(NEW), namedAfter(WINDOW / 3 + 1));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "chaser-15: a notice is signed again only when its contract next wakes",
-      withExceptions = AssertionFailedError.class)
-  void itDoesSoByTheNextBlock() {
+  void aNoticeNamesThemByTheNextBlock() {
     assertEquals(List.of(NEW), namedAfter(1));
   }
 

@@ -37,7 +37,7 @@ class SignatureCostTest {
     Command move =
         new Command.Reroute(contract, Route.via(List.of(5, 6, 7)), new Ask.Scope(0, 0, 750_000L));
     assertThat(costOf("open", open)).isEqualTo(Map.of("made", 18, "checked", 30, "messages", 24));
-    assertThat(costOf("move", move)).isEqualTo(Map.of("made", 46, "checked", 66, "messages", 42));
+    assertThat(costOf("move", move)).isEqualTo(Map.of("made", 43, "checked", 66, "messages", 42));
     assertThat(costOf("close", new Command.Settle(contract, 5L)))
         .isEqualTo(Map.of("made", 29, "checked", 38, "messages", 24));
   }

@@ -37,6 +37,19 @@ public final class Notices {
     }
   }
 
+  public static List<Item.Notice> itemsIn(byte[] value) {
+    return in(value).stream()
+        .flatMap(tx -> tx.items().stream())
+        .filter(Item.Notice.class::isInstance)
+        .map(Item.Notice.class::cast)
+        .toList();
+  }
+
+  /** Whether each of them names just these keepers. */
+  public static boolean name(List<Item.Notice> notices, List<Hash> keepers) {
+    return notices.stream().allMatch(notice -> notice.due().keepers().equals(keepers));
+  }
+
   /** Those that the block after this height can take. */
   public static List<Tx> dueIn(byte[] value, long height) {
     return in(value).stream()

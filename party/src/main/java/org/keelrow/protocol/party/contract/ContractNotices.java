@@ -32,11 +32,11 @@ final class ContractNotices {
     }
     claimedAt(c, contract)
         .ifPresentOrElse(
-            ownTurn -> addForWhatIsSigned(c, contract, c.outbox.dueAfter(ownTurn), notices),
+            ownTurn -> addForWhatIsSigned(c, contract, c.outbox.notices.dueAfter(ownTurn), notices),
             () -> addForWhatIsUnshown(c, contract, notices));
     addForAnUnsignedMove(c, contract, notices);
     if (!notices.isEmpty() || !isBeingDecided(contract)) {
-      contract.leaveNotices(c, contract.address, notices);
+      c.outbox.notices.leave(contract.address, notices);
     }
   }
 
@@ -71,7 +71,9 @@ final class ContractNotices {
     if (contract.inFlight.acceptedAt.isEmpty()) {
       return;
     }
-    var due = c.outbox.dueAfter(contract.inFlight.acceptedAt.getAsLong() + c.margins.optionWait());
+    var due =
+        c.outbox.notices.dueAfter(
+            contract.inFlight.acceptedAt.getAsLong() + c.margins.optionWait());
     notices.add(onContract(contract, contract.heldRank(), due));
     if (contract.terms.first() == c.account && hasASpareLease(contract)) {
       for (Hash lease : contract.funding.leases()) {
@@ -131,7 +133,7 @@ final class ContractNotices {
         && isForAnUnsignedMove(contract, address)
         && c.port.lease(address) instanceof LeaseFacts next
         && (next.mayBack() || next.mayBackOnceSaved())) {
-      Item.Notice.Due due = c.outbox.dueAfter(next.terms().armBy() + c.margins.stakeWait());
+      Item.Notice.Due due = c.outbox.notices.dueAfter(next.terms().armBy() + c.margins.stakeWait());
       notices.add(onContract(contract, Item.ContractNotice.INQUIRY, due));
       notices.add(new Item.LeaseNotice(next.terms(), Item.LeaseNotice.ON_INQUIRY, due));
     }

@@ -1,9 +1,7 @@
 package org.keelrow.protocol.party.core;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Answer;
-import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.crypto.Signature;
@@ -25,9 +23,6 @@ public abstract class Defended extends Stored {
 
   /** No version up to this rank waits for a save. */
   private transient long savedRank;
-
-  /** What its keepers have been left since it was read. */
-  private transient List<Item.Notice> notices = List.of();
 
   /** The best complete version with its signatures, which the party itself claims and answers. */
   public abstract @Nullable Answer answer();
@@ -57,16 +52,6 @@ public abstract class Defended extends Stored {
   public final void restore(@Nullable Unshown stored) {
     unshown = stored;
     savedRank = rankOnceSaved();
-  }
-
-  /** Leaves its keepers these in place of any others. */
-  public final void leaveNotices(MachineContext c, Hash address, List<Item.Notice> wanted) {
-    boolean differ =
-        wanted.isEmpty() ? c.outbox.noticed().contains(address) : !wanted.equals(notices);
-    if (differ && c.directory.edition().hasNotices()) {
-      notices = wanted;
-      c.outbox.leaveWithKeepers(address, wanted, c.margins.noticeLife());
-    }
   }
 
   /** The best answer that keepers can read. */

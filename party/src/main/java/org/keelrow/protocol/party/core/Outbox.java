@@ -3,10 +3,8 @@ package org.keelrow.protocol.party.core;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
 import org.keelrow.protocol.chain.Answer;
 import org.keelrow.protocol.chain.ChannelEnds;
@@ -15,12 +13,9 @@ import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Submission;
 import org.keelrow.protocol.chain.Tx;
 import org.keelrow.protocol.command.Reply;
-import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.message.Message;
 import org.keelrow.protocol.party.Effects;
 import org.keelrow.protocol.party.Setup;
-import org.keelrow.protocol.store.Notices;
-import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
 
 /** Collects a party's sends, submissions and replies until the next flush. */
@@ -36,6 +31,8 @@ public final class Outbox {
 
   private record Ranked(Item.FastHandOff item, long rank) {}
 
+  public final OwnNotices notices;
+
   private final Setup setup;
   private final Breaches breaches;
   private List<Write> writes = List.of();
@@ -44,7 +41,6 @@ public final class Outbox {
   private List<Effects.Answered> replies = List.of();
   private List<Effects.Answered> confirmations = List.of();
   private final Map<Class<?>, List<Item>> items = new LinkedHashMap<>();
-  private final Set<Hash> noticed = new LinkedHashSet<>();
   private List<Ranked> fast = List.of();
   private int waiting;
   private long waitingSince = Long.MAX_VALUE;
@@ -53,8 +49,7 @@ public final class Outbox {
   Outbox(Setup setup, Breaches breaches) {
     this.breaches = breaches;
     this.setup = setup;
-    byte[] prefix = Records.prefix(setup.account(), Records.Kind.NOTICES);
-    setup.store().scan(prefix, prefix, (key, _) -> noticed.add(Records.address(key)));
+    this.notices = new OwnNotices(setup, this::write);
   }
 
   public void send(int to, Message message) {
@@ -69,38 +64,6 @@ public final class Outbox {
   /** Writes a record that no table holds. */
   public void write(Write write) {
     writes = ShortLived.add(writes, write);
-  }
-
-  /** Signs notices that are good for so many blocks, and saves them where keepers can read them. */
-  void leaveWithKeepers(Hash subject, List<Item.Notice> notices, long blocks) {
-    List<Tx> signed =
-        notices.stream()
-            .map(
-                one ->
-                    Tx.sign(
-                        setup.network().id(),
-                        setup.account(),
-                        setup.signer(),
-                        one.due().height() + blocks,
-                        List.of(one)))
-            .toList();
-    write(Notices.write(setup.account(), subject, signed));
-    if (signed.isEmpty()) {
-      noticed.remove(subject);
-    } else {
-      noticed.add(subject);
-    }
-  }
-
-  /** The contracts and leases for which this run or an earlier one has left keepers any notices. */
-  public Set<Hash> noticed() {
-    return noticed;
-  }
-
-  /** For a notice that stands in for what this party would do at a height, if it were running. */
-  public Item.Notice.Due dueAfter(long ownTurn) {
-    return new Item.Notice.Due(
-        new Margins(setup.network().params()).noticeDue(ownTurn), setup.keepers().get());
   }
 
   /** Starts a batch's list of writes with those. */

@@ -101,11 +101,11 @@ final class SpareLeases {
       boolean matured = hasMatured(lease, c.contractOf(lease));
       if (lease.isFirst() || !matured) {
         long wait = Math.max(matured ? c.margins.patience() : 0, c.margins.optionWait());
-        var due = c.outbox.dueAfter(waitsSince(c, lease) + wait);
+        var due = c.outbox.notices.dueAfter(waitsSince(c, lease) + wait);
         notices = List.of(new Item.LeaseNotice(lease.terms, 0, due));
       }
     }
-    lease.leaveNotices(c, lease.address, notices);
+    c.outbox.notices.leave(lease.address, notices);
   }
 
   private static boolean hasMatured(LeaseState lease, ContractFacts contract) {
