@@ -47,9 +47,6 @@ class OldMailTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "brink-7: a settlement takes no credit of its hubs",
-      withExceptions = AssertionFailedError.class)
   void soDoesABurst() {
     assertEquals(0, handedOffOf(150));
   }

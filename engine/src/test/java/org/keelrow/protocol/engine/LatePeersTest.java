@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.Params;
@@ -71,7 +72,7 @@ class LatePeersTest implements Credits.Owner {
 
   @Test
   void aFloodAtAHubAndOneSlowRoundLeavePromptRoundsTheirRoom() {
-    account.mayBegin(subject(), PATH, LATEST);
+    account.mayBegin(subject(), PATH, LATEST, false);
     for (int block = 0; block < 10; block++) {
       assertThat(begin(CreditLine.FEWEST - 1, PATH)).isEqualTo(CreditLine.FEWEST - 1);
       run(1);
@@ -108,6 +109,51 @@ class LatePeersTest implements Credits.Owner {
     run(4 * Credits.STUCK_BLOCKS);
     assertThat(account.isOverloaded(HUB)).isFalse();
     assertThat(begin(CreditLine.FEWEST, PATH)).isEqualTo(CreditLine.FEWEST);
+  }
+
+  @Test
+  void closesBeginFewAndGrowFastAtAHubThatKeepsUp() {
+    grants.put(HUB, PLENTY);
+    List<Credit.Subject> closes = Stream.generate(this::subject).limit(PLENTY).toList();
+    assertThat(begun(closes)).hasSize(8);
+    run(1);
+    for (int wave = 0; wave < 6; wave++) {
+      List<Credit.Subject> begun = begun(closes);
+      closes = closes.stream().filter(close -> !begun.contains(close)).toList();
+      begun.forEach(account::ended);
+      run(1);
+    }
+    assertThat(begun(closes)).hasSizeGreaterThan(CreditLine.UNASKED);
+  }
+
+  @Test
+  void closesWaitForALateHubButNeitherForOpensNorForADeadOne() {
+    begin(CreditLine.UNASKED, PATH);
+    List<Credit.Subject> closes = Stream.generate(this::subject).limit(PLENTY).toList();
+    assertThat(begun(closes)).hasSize(8);
+    run(2 * Credits.STUCK_BLOCKS);
+    assertThat(begun(closes)).hasSize(8);
+
+    grants.remove(HUB);
+    run(2 * Credits.STUCK_BLOCKS);
+    assertThat(begun(closes)).hasSize(PLENTY);
+  }
+
+  private List<Credit.Subject> begun(List<Credit.Subject> closes) {
+    return closes.stream().filter(close -> account.mayClose(close, List.of(HUB))).toList();
+  }
+
+  @Test
+  void aRoundThatProtectsMoneyPassesOlderOnesThatAreDueSooner() {
+    begin(CreditLine.UNASKED, PATH);
+    Credit.Subject open = subject();
+    Credit.Subject step = subject();
+    assertThat(account.mayBegin(open, PATH, LATEST / 2, false)).isFalse();
+    assertThat(account.mayBegin(step, PATH, LATEST, true)).isFalse();
+
+    account.ended(underWay.removeFirst());
+    assertThat(account.mayBegin(step, PATH, LATEST, true)).isTrue();
+    assertThat(account.mayBegin(open, PATH, LATEST / 2, false)).isFalse();
   }
 
   @Test
@@ -187,7 +233,7 @@ class LatePeersTest implements Credits.Owner {
     int before = underWay.size();
     for (int i = 0; i < count; i++) {
       Credit.Subject subject = subject();
-      if (account.mayBegin(subject, path, LATEST)) {
+      if (account.mayBegin(subject, path, LATEST, false)) {
         underWay.add(subject);
       } else {
         account.ended(subject);

@@ -331,7 +331,7 @@ final class ContractAsks {
           send(c, contract, ask);
         }
         contract.wakeBy(c.margins.retry(contract.waits.since(), c.height()));
-      } else if (own && !move && !contract.isDisputed()) {
+      } else if (own && !move && !contract.isDisputed() && Pacing.mayPropose(c, contract, step)) {
         contract.inFlight.queue.putIfAbsent(StepId.of(step), step);
       }
     }
@@ -380,6 +380,7 @@ final class ContractAsks {
       return;
     }
     Step step = ask.step();
+    Pacing.onFailed(c, contract, ask);
     ContractMoves.onEnding(contract, StepId.of(step));
     if (ContractMoves.isUnprompted(step)) {
       Resizes.onFailed(c, contract, failed);

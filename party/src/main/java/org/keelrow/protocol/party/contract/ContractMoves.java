@@ -2,9 +2,7 @@ package org.keelrow.protocol.party.contract;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
-import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Reply;
@@ -91,7 +89,9 @@ final class ContractMoves {
     boolean queued =
         contract.inFlight.queue.values().stream().anyMatch(step -> step.kind() == Step.Kind.MOVE);
     boolean armed = candidate != null && HeldProposals.mayName(contract, candidate);
-    if (!queued && candidate != null && (candidate.isSpent() || armed)) {
+    if (!queued
+        && candidate != null
+        && (candidate.isSpent() || (armed && !Pacing.lastsUntilClosed(c, contract, move.step())))) {
       c.credit.ended(Credit.Subject.contract(contract.address));
     }
     try {
@@ -120,7 +120,6 @@ final class ContractMoves {
         goRoundSilentHub(c, contract, move, candidate);
       }
     } catch (Refused refused) {
-      c.credit.ended(Credit.Subject.contract(contract.address));
       if (isUnprompted(move.step())) {
         HubPrices.onStuck(c, contract);
       }
@@ -348,7 +347,7 @@ final class ContractMoves {
     if (!chosen) {
       c.credit.watch(Credit.Subject.contract(contract.address), hubs);
     }
-    if (failed == null && !mayBegin(c, contract, move.step(), hubs, chosen)) {
+    if (failed == null && !Pacing.mayMove(c, contract, move.step(), hubs, chosen)) {
       return;
     }
     c.port.send(
@@ -407,56 +406,5 @@ final class ContractMoves {
                       limit,
                       "a hub of the cheapest path does not answer; without it "));
     }
-  }
-
-  /**
-   * Opens come in crowds, and so do margin steps and the moves off a hub that will not renew. The
-   * first try of each waits for credit. Any other may have a deadline to meet.
-   */
-  private static boolean mayBegin(
-      ContractContext c, ContractState contract, Step move, List<Integer> hubs, boolean chosen) {
-    long latest = c.margins.lastTurn(contract.waits.since());
-    if (contract.funding.leasesMade() > 0) {
-      LeaseFacts old = isUnprompted(move) ? c.port.lease(contract.versions.held().lease()) : null;
-      OptionalLong slot = old == null ? OptionalLong.empty() : old.handOffSlot();
-      if (slot.isPresent()) {
-        latest = Math.min(latest, c.margins.lastMove(slot.getAsLong()));
-      } else if (!MarginSteps.isOwn(move)) {
-        return true;
-      }
-    }
-    List<Integer> path = new ArrayList<>(hubs);
-    path.addFirst(c.account);
-    path.add(contract.peer());
-    long signsFrom = contract.isOpened() ? 0 : endOfLoneWindows(c, path, contract.waits.since());
-    if (c.height() < signsFrom) {
-      contract.wakeBy(signsFrom);
-      return false;
-    }
-    // With no other path to try, it would only keep those that have credit from arming.
-    Refusal.OVERLOADED.unless(
-        !chosen
-            || contract.isOpened()
-            || c.height() < c.margins.refusedFrom(contract.waits.since())
-            || hubs.stream().noneMatch(c.credit::isOverloaded),
-        "a hub of the path has more opens than it can do");
-    return c.waitForCredit(contract, Credit.Subject.contract(contract.address), path, latest);
-  }
-
-  /**
-   * A party signs nothing in a channel while it withdraws alone, so a lease would miss its arm-by.
-   * Later windows are not waited for, or a cheat could put an open off for ever.
-   */
-  private static long endOfLoneWindows(ContractContext c, List<Integer> path, long openedBy) {
-    long end = 0;
-    for (int hop = 0; hop < path.size() - 1; hop++) {
-      if (c.directory.neighbours(path.get(hop)).get(path.get(hop + 1)) instanceof Integer id
-          && c.directory.channel(id) instanceof Status.Channel channel
-          && channel.lone().window() instanceof Status.Window window
-          && window.opened() <= openedBy) {
-        end = Math.max(end, window.end());
-      }
-    }
-    return end;
   }
 }

@@ -1,7 +1,5 @@
 package org.keelrow.protocol.party.contract;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.OptionalLong;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.command.ContractView;
@@ -11,7 +9,6 @@ import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.party.core.Credit;
 import org.keelrow.protocol.party.seam.ContractToLease;
-import org.keelrow.protocol.party.seam.LeaseFacts;
 import org.keelrow.protocol.party.seam.LeaseToContract;
 
 /** Takes a contract as far as its stored facts allow, and settles it at maturity. */
@@ -67,6 +64,7 @@ final class Contracts {
 
   static void onPaid(ContractContext c, ContractState contract, LeaseToContract.Paid paid) {
     contract.funding.remove(paid.lease());
+    Pacing.onPaid(c, contract);
     if (paid.lease().equals(contract.standing().lease())) {
       if (paid.inDoubt()) {
         contract.explain(ContractView.PAYOUT_IN_DOUBT);
@@ -91,8 +89,7 @@ final class Contracts {
       return;
     }
     if (repeat && (contract.side == Side.FIRST || c.height() > maturity)) {
-      if (!mayBeginSettling(c, contract, maturity)) {
-
+      if (!Pacing.maySettleAtMaturity(c, contract, maturity)) {
         return;
       }
       Step step = Maturities.settlement(contract.side, new ContractSteps(c, contract));
@@ -106,27 +103,6 @@ final class Contracts {
             && c.waitForATurn(contract, contract.address, offered.getAsLong()))) {
       ContractClaims.claim(c, contract, "the other end did not settle at maturity");
     }
-  }
-
-  /** It waits for credit only so long that the other end will not lose patience. */
-  private static boolean mayBeginSettling(
-      ContractContext c, ContractState contract, long maturity) {
-    return contract.inFlight.queue.containsKey(new StepId(contract.side, Maturities.STEP_ID))
-        || c.waitForCredit(
-            contract,
-            Credit.Subject.contract(contract.address),
-            pathToClose(c, contract),
-            maturity + c.margins.patience() / 2);
-  }
-
-  /** A settlement is followed by its lease's close, which is work for the hubs too. */
-  private static List<Integer> pathToClose(ContractContext c, ContractState contract) {
-    LeaseFacts lease = c.port.lease(contract.versions.held().lease());
-    List<Integer> path =
-        new ArrayList<>(lease == null || lease.isHandedOff() ? List.of() : lease.hubs());
-    path.addFirst(c.account);
-    path.add(contract.peer());
-    return path;
   }
 
   /**

@@ -15,8 +15,8 @@ public final class LedgerTime {
   /** The last height at which its mail had long been waiting for a save. */
   private long unsavedAt;
 
-  /** The last height at which answers had long been waiting, unread, in its own node. */
-  private long unreadAt = Long.MIN_VALUE;
+  /** The last height at which it had old mail, or had been far behind for over a block. */
+  private long busyAt = Long.MIN_VALUE;
 
   /** For how many blocks answers had waited, unread, in its own node when this block came. */
   private long mailWaited;
@@ -34,6 +34,7 @@ public final class LedgerTime {
   public void fellBehind(long calm) {
     lateSince = height > lateAt + calm ? height : lateSince;
     lateAt = height;
+    busyAt = lateAt > lateSince ? height : busyAt;
   }
 
   /** Its mail has long been waiting for a save, so nobody can have answered it. */
@@ -43,7 +44,7 @@ public final class LedgerTime {
 
   /** Answers have long been waiting in its own node, so a neighbour that seems late may not be. */
   public void hasOldMail() {
-    unreadAt = height;
+    busyAt = height;
   }
 
   public void onMailWaiting(long blocks) {
@@ -54,8 +55,8 @@ public final class LedgerTime {
     return mailWaited;
   }
 
-  long unreadAt() {
-    return unreadAt;
+  long busyAt() {
+    return busyAt;
   }
 
   /** For how long its present spell of being behind has lasted. */
@@ -76,10 +77,5 @@ public final class LedgerTime {
    */
   long resumedAt() {
     return Math.max(Math.max(startedAt, unsavedAt), lateSince);
-  }
-
-  /** Since when the party has run without being held up. */
-  long upToDateSince() {
-    return Math.max(Math.max(startedAt, unsavedAt), lateAt);
   }
 }

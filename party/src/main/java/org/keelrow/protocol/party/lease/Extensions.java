@@ -202,7 +202,7 @@ final class Extensions {
     long latest = c.margins.renewalUnpaced(dueAt(c, lease, term), term.deadline(), c.startedAt());
     return repeats
         ? c.height() >= latest || c.credit.mayRepeat(subject, hubs)
-        : c.waitForCredit(lease, subject, hubs, latest);
+        : c.waitForCredit(lease, subject, hubs, latest, true);
   }
 
   private static Mandate.@Nullable Signed ofTheLastEnd(LeaseState lease) {

@@ -146,7 +146,11 @@ final class LeaseDrafts {
   private static boolean mayBeginRenewal(
       LeaseContext c, LeaseState lease, LeaseVersion.Active term) {
     return c.waitForCredit(
-        lease, Credit.Subject.lease(lease.address), pacedBy(lease, term), lastWait(c, lease, term));
+        lease,
+        Credit.Subject.lease(lease.address),
+        pacedBy(lease, term),
+        lastWait(c, lease, term),
+        true);
   }
 
   /** An open has only a window, and a close frees money, so only a renewal can wait long. */

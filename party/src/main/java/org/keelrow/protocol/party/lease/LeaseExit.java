@@ -120,7 +120,7 @@ final class LeaseExit {
       }
     } else {
       // The next term may be in its own mail. Most of the time that is left stays for a hand-off.
-      giveUp = c.afterOldMail(giveUp, giveUp + (term.deadline() - giveUp) / 4);
+      giveUp = c.afterCatchingUp(giveUp, giveUp + (term.deadline() - giveUp) / 4);
     }
     if (lease.ending.isClosing()) {
       giveUp = Math.min(giveUp, c.outOfPatience(lease.ending.closingSince().orElseThrow()));
