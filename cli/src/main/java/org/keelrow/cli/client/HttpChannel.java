@@ -25,6 +25,8 @@ import java.net.UnknownHostException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLException;
@@ -38,7 +40,7 @@ import org.keelrow.api.v1.NodeQuery;
 import org.keelrow.net.Causes;
 
 /**
- * Makes the API's single calls as plain HTTP requests, on the caller's thread. A gRPC client takes
+ * Makes the API's single calls as plain HTTP requests, which block the caller. A gRPC client takes
  * longer to start than all the rest of a command.
  */
 final class HttpChannel extends Channel {
@@ -201,6 +203,7 @@ final class HttpChannel extends Channel {
     private final MethodDescriptor<Q, A> method;
     private final CallOptions options;
     private final CompletableFuture<Void> cancelled = new CompletableFuture<>();
+    private final CompletableFuture<A> answer = new CompletableFuture<>();
     private Listener<A> listener = new Listener<>() {};
 
     Call(MethodDescriptor<Q, A> method, CallOptions options) {
@@ -215,7 +218,14 @@ final class HttpChannel extends Channel {
 
     @Override
     public void sendMessage(Q query) {
-      listener.onMessage(post(method, options, query, cancelled));
+      // Nothing ends a connect or a TLS handshake, so a cancelled call leaves its thread behind.
+      Executor apart = task -> Thread.ofPlatform().name("call").daemon().start(task);
+      var _ = answer.completeAsync(() -> post(method, options, query, cancelled), apart);
+      try {
+        listener.onMessage(answer.join());
+      } catch (CompletionException failed) {
+        throw failed.getCause() instanceof RuntimeException cause ? cause : failed;
+      }
     }
 
     @Override
@@ -228,6 +238,7 @@ final class HttpChannel extends Channel {
 
     @Override
     public void cancel(@Nullable String message, @Nullable Throwable cause) {
+      answer.completeExceptionally(unreachable(new IOException("the call was cancelled")));
       cancelled.complete(null);
     }
   }

@@ -90,11 +90,12 @@ class HttpChannelTest {
     assertThat(asked).noneMatch(uri -> uri.getPort() == node.getPort());
   }
 
-  @Test
+  @ParameterizedTest
+  @ValueSource(strings = {"http", "https"})
   @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-  void aCallThatIsCancelledEndsThoughItsNodeIsSilent() throws IOException {
+  void aCallThatIsCancelledEndsThoughItsNodeIsSilent(String scheme) throws IOException {
     try (ServerSocket frozen = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      URI node = URI.create("http://127.0.0.1:" + frozen.getLocalPort());
+      URI node = URI.create(scheme + "://127.0.0.1:" + frozen.getLocalPort());
       var call =
           new HttpChannel(node, "token", null)
               .newCall(
@@ -102,7 +103,7 @@ class HttpChannelTest {
                   CallOptions.DEFAULT.withDeadlineAfter(1, TimeUnit.HOURS));
       var sent = CompletableFuture.runAsync(() -> call.sendMessage(NodeQuery.getDefaultInstance()));
       try (Socket accepted = frozen.accept()) {
-        assertThat(accepted.getInputStream().read()).isEqualTo('P');
+        assertThat(accepted.getInputStream().read()).as("its first byte").isPositive();
 
         call.cancel("its standby has taken over", null);
 
