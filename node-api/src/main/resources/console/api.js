@@ -39,19 +39,14 @@ async function send(path, type, { signal: limit, ...options } = {}) {
     giveUpOn(copy);
     throw new ApiError('UNREACHABLE', 'the node does not answer');
   });
-  if (!response.ok) {
-    const { code = response.status, detail = response.statusText } = await response
-      .json()
-      .catch(() => ({}));
-    if (code === 'NOT_READY') giveUpOn(copy);
-    throw new ApiError(code, detail);
-  }
-  // A proxy may answer 200 by itself, with nothing or with a page of its own.
-  if (!response.headers.get('Content-Type')?.startsWith(type)) {
-    giveUpOn(copy);
-    throw new ApiError('UNREACHABLE', 'something answered, but not as a node does');
-  }
-  return response;
+  if (response.ok && response.headers.get('Content-Type')?.startsWith(type)) return response;
+  // A proxy may answer by itself, with any status, and with nothing or with a page of its own.
+  const { code, detail } = (await response.json().catch(() => null)) ?? {};
+  const isANodes = !response.ok && typeof code === 'string' && typeof detail === 'string';
+  if (!isANodes || code === 'NOT_READY') giveUpOn(copy);
+  throw isANodes
+    ? new ApiError(code, detail)
+    : new ApiError('UNREACHABLE', `something answered with HTTP ${response.status}, but not as a node does`);
 }
 
 export const toJson = (whole) => JSON.stringify(whole, (_, value) => (typeof value === 'bigint' ? `${value}` : value));
