@@ -19,6 +19,7 @@ import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.message.Message;
+import org.keelrow.protocol.party.Allowances;
 import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.party.core.Breaches;
 import org.keelrow.protocol.rules.RuleBook;
@@ -38,6 +39,7 @@ final class Host {
 
   final HeapArchive archive = new HeapArchive();
   Policy policy;
+  Allowances allowed = Allowances.USUAL;
   boolean overQuota;
   boolean keepersAreFar;
 

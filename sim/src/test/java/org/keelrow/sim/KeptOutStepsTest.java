@@ -1,15 +1,18 @@
 package org.keelrow.sim;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.keelrow.sim.PortfolioScene.PRICE;
 import static org.keelrow.sim.Scene.ALICE;
 import static org.keelrow.sim.Scene.BOB;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Ask;
@@ -21,10 +24,10 @@ import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.message.ContractMessage;
 import org.keelrow.protocol.message.LeaseMessage;
+import org.keelrow.protocol.party.Allowances;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.rules.BalanceRules;
 import org.keelrow.rules.BalanceTerms;
-import org.opentest4j.AssertionFailedError;
 
 /** Limits on other work must not keep out a step that meets a margin call. */
 class KeptOutStepsTest {
@@ -34,11 +37,49 @@ class KeptOutStepsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "brink-8: the step shares an end's sixteen places with its trades",
-      withExceptions = AssertionFailedError.class)
   void andBesideSixteen() {
     assertTrue(isPaidBeside(16));
+  }
+
+  @Test
+  void alsoIfTheOtherEndHasNoPlaceMoreThanSixteen() {
+    PortfolioScene p = offering(16);
+    // As a node of 0.9.0 does, which reads its mail in order.
+    Set<Long> open = new HashSet<>();
+    p.world.wires.gates.add(
+        letter -> {
+          if (letter.message() instanceof ContractMessage.Deny deny
+              && deny.code() != Refusal.NEEDS_APPROVAL) {
+            open.remove(deny.id());
+          }
+          return !(letter.message() instanceof ContractMessage.Request request)
+              || open.contains(request.ask().step().id())
+              || (open.size() < 16 && open.add(request.ask().step().id()));
+        });
+    p.day(PRICE * 92 / 100);
+    assertTrue(p.paidTo(BOB) > 0);
+  }
+
+  @Test
+  void aContractLeavesAHubThatDeclinesBesideSixteenTrades() {
+    PortfolioScene p = offering(16);
+    Hash lease = p.view(ALICE).version().lease();
+    p.world.run(2);
+    p.scene.declineRenewals(Scene.PATH.getFirst());
+
+    assertTrue(p.world.runUntil(Scene.LEASE, () -> !p.view(ALICE).version().lease().equals(lease)));
+    assertNull(p.world.chain.ledger.lease(lease));
+  }
+
+  @Test
+  void tradesThatAreSignedDoNotCountAgainstTheirMaker() {
+    PortfolioScene p = new PortfolioScene();
+    p.world.host(BOB).allowed = new Allowances(16, 0, 1);
+    p.scene.restart(BOB);
+    for (int i = 0; i < 8; i++) {
+      p.trade(30, PRICE);
+    }
+    assertEquals(List.of(240L), List.copyOf(p.state().lots().bySlot().values()));
   }
 
   @Test
@@ -47,9 +88,6 @@ class KeptOutStepsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "brink-1: a due step counts against the limit on a counterparty's asks",
-      withExceptions = AssertionFailedError.class)
   void andAfterTwentyThousand() {
     assertTrue(isPaidAfter(20_100));
   }
@@ -60,15 +98,18 @@ class KeptOutStepsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "brink-3: any other unarmed lease from the same hub keeps it out",
-      withExceptions = AssertionFailedError.class)
   void evenBesideAStrangersSmallOnesThatNeverArm() {
     assertTrue(opensALargeLease(true));
   }
 
-  /** Alice's program gives each trade again as soon as it has failed. */
   private static boolean isPaidBeside(int trades) {
+    PortfolioScene p = offering(trades);
+    p.day(PRICE * 92 / 100);
+    return p.paidTo(BOB) > 0;
+  }
+
+  /** Alice's program gives each trade again as soon as it has failed. */
+  private static PortfolioScene offering(int trades) {
     PortfolioScene p = new PortfolioScene();
     p.trade(30, PRICE);
     var ids = new AtomicInteger();
@@ -82,11 +123,10 @@ class KeptOutStepsTest {
           }
           return true;
         });
-    p.day(PRICE * 92 / 100);
-    return p.paidTo(BOB) > 0;
+    return p;
   }
 
-  /** These are withdrawn, since as many approved trades would take minutes. Both kinds count. */
+  /** They are withdrawn, and so count against their maker. */
   private static boolean isPaidAfter(int asks) {
     PortfolioScene p =
         new PortfolioScene(new Scene(1, 40, false, 4 * Scene.LEASE), PortfolioScene.DAY);

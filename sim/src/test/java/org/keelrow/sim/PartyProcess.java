@@ -114,7 +114,7 @@ final class PartyProcess {
                 store,
                 host.policy,
                 () -> host.overQuota)
-            .with(new InvitationRoom(() -> host.room))
+            .with(new InvitationRoom(() -> host.room), host.allowed)
             .keptBy(() -> host.keeperList)
             .reportingTo(host.onBreach);
     engine.load(log == null ? WarmCopy.takeOver(world, host, disk, cold) : cold);

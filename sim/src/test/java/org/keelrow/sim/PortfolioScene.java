@@ -33,6 +33,7 @@ final class PortfolioScene {
   final World world;
   final PortfolioTerms terms;
   final Hash address;
+  private final List<Integer> path;
   private final int day;
   private final int version;
   private long revision;
@@ -47,15 +48,20 @@ final class PortfolioScene {
   }
 
   PortfolioScene(Scene scene, int day, int version) {
+    this(scene, day, version, Scene.PATH, AMPLE);
+  }
+
+  PortfolioScene(Scene scene, int day, int version, List<Integer> path, long limit) {
+    this.path = path;
     this.version = version;
     this.day = day;
     this.scene = scene;
     world = scene.world;
     terms = termsFrom(world.plan.outsider());
     curve(PRICE);
-    Clients.Request open = askToOpen(terms, AMPLE);
+    Clients.Request open = askToOpen(terms, limit);
     address = open.contract();
-    scene.done(approve(BOB, AMPLE));
+    scene.done(approve(BOB, limit));
     scene.done(open);
   }
 
@@ -82,7 +88,7 @@ final class PortfolioScene {
             its.rules().name(),
             its.toBlob(),
             "",
-            Route.via(Scene.PATH),
+            Route.via(path),
             Ask.Scope.USUAL,
             true,
             limit));

@@ -88,12 +88,25 @@ final class Scene {
   }
 
   Scene(long seed, boolean tight, Params params, List<Integer> cheats, Edition edition) {
-    int blocks = 3 * params.lease();
-    schedule =
+    this(
         new Schedule(
-            new Plan(seed, Plan.Weather.CALM, params, 2, 3, tight, blocks, 0, cheats, List.of()),
+            new Plan(
+                seed,
+                Plan.Weather.CALM,
+                params,
+                2,
+                3,
+                tight,
+                3 * params.lease(),
+                0,
+                cheats,
+                List.of()),
             edition,
-            null);
+            null));
+  }
+
+  Scene(Schedule schedule) {
+    this.schedule = schedule;
     world = schedule.world;
     clients = schedule.clients;
     world.chain.watchers.add(block -> transactions += block.transactions());
@@ -202,6 +215,14 @@ final class Scene {
     Profile.Offer offer = new Profile.Offer(ratePpm, 1, In.MAX_CENTS);
     Profile profile = new Profile(world.plan.nameOf(hub), "simulated:1", Hash.ZERO, offer);
     done(clients.ask(hub, new Command.Publish(profile)));
+  }
+
+  void lend(int hub, boolean draining, long budget, int unarmedCap) {
+    Policy usual = world.host(hub).policy;
+    var lending =
+        new Policy.Lending(true, draining, budget, In.MAX_CENTS, List.of(), unarmedCap, 1800);
+    var policy = new Policy(usual.trading(), lending, usual.rebalancing(), usual.trustLimits());
+    done(clients.ask(hub, new Command.SetPolicy(policy)));
   }
 
   /** The hub will neither renew nor extend any lease that it has. */

@@ -37,6 +37,9 @@ final class Simulate implements Callable<Integer> {
   @Option(names = "--portfolios", description = "Only seeds with portfolios.")
   private boolean onlyPortfolios;
 
+  @Option(names = "--crowded", description = "Run portfolios whose parties' limits are used up.")
+  private boolean crowded;
+
   @Option(names = "--threads", description = "Default ${DEFAULT-VALUE}.")
   private int threads = 4;
 
@@ -78,7 +81,10 @@ final class Simulate implements Callable<Integer> {
       method.invoke(constructor.newInstance());
       return 0;
     }
-    if (traced != null) {
+    if (traced != null && crowded) {
+      new Crowding(traced, System.out::println).run();
+      return 0;
+    } else if (traced != null) {
       Schedule schedule = Schedule.of(traced, System.out::println);
       System.out.println("fingerprint " + schedule.run());
       return 0;
@@ -106,6 +112,10 @@ final class Simulate implements Callable<Integer> {
           && (!onlyPortfolios || Plan.of(seed).hasPortfolios())) {
         run.incrementAndGet();
         try {
+          if (crowded) {
+            new Crowding(seed, null).run();
+            continue;
+          }
           Schedule schedule = schedules.apply(seed);
           schedule.run();
           if (countsSituations) {

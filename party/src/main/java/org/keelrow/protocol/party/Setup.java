@@ -25,6 +25,7 @@ import org.keelrow.protocol.store.Store;
  * @param policy applies until the party has saved one of its own
  * @param overQuota whether its records take too much room, so that it should take on nothing new
  * @param invitations the room that its node has for requests to open
+ * @param allowed the room that it gives to others' ordinary work
  * @param credit what its peers have room for
  * @param mailIsNewFrom before this height, the mail that it reads may have waited through a pause
  * @param keepers their fingerprints
@@ -40,6 +41,7 @@ public record Setup(
     Policy policy,
     BooleanSupplier overQuota,
     InvitationRoom invitations,
+    Allowances allowed,
     Credit credit,
     LongSupplier mailIsNewFrom,
     Breaches.Listener onBreach,
@@ -66,6 +68,7 @@ public record Setup(
         policy,
         overQuota,
         new InvitationRoom(() -> Long.MAX_VALUE),
+        Allowances.USUAL,
         Credit.UNLIMITED,
         () -> 0,
         Breaches.Listener.FAIL,
@@ -84,6 +87,7 @@ public record Setup(
         policy,
         overQuota,
         invitations,
+        allowed,
         other,
         newFrom,
         onBreach,
@@ -91,7 +95,11 @@ public record Setup(
         preload);
   }
 
-  public Setup with(InvitationRoom other) {
+  public Setup with(InvitationRoom room) {
+    return with(room, allowed);
+  }
+
+  public Setup with(InvitationRoom room, Allowances other) {
     return new Setup(
         account,
         signer,
@@ -101,6 +109,7 @@ public record Setup(
         store,
         policy,
         overQuota,
+        room,
         other,
         credit,
         mailIsNewFrom,
@@ -120,6 +129,7 @@ public record Setup(
         policy,
         overQuota,
         invitations,
+        allowed,
         credit,
         mailIsNewFrom,
         other,
@@ -138,6 +148,7 @@ public record Setup(
         policy,
         overQuota,
         invitations,
+        allowed,
         credit,
         mailIsNewFrom,
         onBreach,
@@ -164,6 +175,7 @@ public record Setup(
         policy,
         overQuota,
         invitations,
+        allowed,
         credit,
         mailIsNewFrom,
         onBreach,

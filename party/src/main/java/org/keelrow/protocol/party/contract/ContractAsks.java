@@ -19,25 +19,19 @@ import org.keelrow.protocol.rules.Refused;
 
 /** Approval of steps before anyone signs them, by the other end's owner or its standing policy. */
 final class ContractAsks {
-  private static final int MOST_PER_END = 16;
+  private static final int MOST_WITH_REJECTED = 64;
   private static final int MOST_INVITATIONS = 100_000;
 
   /** Invitations that came to nothing, whose records stay as long as all history. */
   private static final int MOST_FAILED = 500_000;
 
+  private static final int WAITING_FOR_ANYONE = 16;
   private static final int FAILED_FOR_ANYONE = 256;
 
   private static final String OVER = "that ask has been withdrawn or rejected";
   private static final String BEFORE_REASON = ContractView.REJECTED_HERE + ": ";
 
   private ContractAsks() {}
-
-  static boolean hasRoom(ContractState contract, Side side) {
-    return contract.asks.all().stream()
-            .filter(ask -> ask.step().by() == side && ask.stage() != Ask.Stage.REJECTED)
-            .count()
-        < MOST_PER_END;
-  }
 
   /** The first end pays for both leases while a move lasts, so only its own moves are free. */
   static boolean needsApproval(ContractState contract, Step step) {
@@ -57,8 +51,11 @@ final class ContractAsks {
   static void ask(
       ContractContext c, ContractState contract, Step step, Route route, Ask.Scope scope) {
     Refusal.OVERLOADED.unless(
-        hasRoom(contract, contract.side), "too many requests wait for the other end");
+        c.askLimits.hasRoom(c, contract, step), "too many requests wait for the other end");
     boolean free = !needsApproval(contract, step);
+    if (!free) {
+      c.askLimits.makeWay(c, contract);
+    }
     // A change of path alone gives nobody an option.
     long lifetimeMs = free && scope.lifetimeMs() == 0 ? Long.MAX_VALUE : scope.lifetimeMs();
     Ask ask =
@@ -100,6 +97,9 @@ final class ContractAsks {
       try {
         take(c, contract != null ? contract : invite(c, request), ask);
       } catch (Refused refused) {
+        if (contract != null) {
+          MarginSteps.onRefused(c, contract, step, refused);
+        }
         c.outbox.send(
             from,
             contract == null
@@ -398,7 +398,7 @@ final class ContractAsks {
     // One that the owner has rejected stays in view until it expires. A withdrawn one does not.
     if (step.by() == contract.side
         || !failed.detail().startsWith(ContractView.REJECTED_HERE)
-        || !hasRoomForRejected(contract)) {
+        || contract.asks.all().size() >= MOST_WITH_REJECTED) {
       contract.asks.remove(StepId.of(step));
     } else {
       contract.asks.put(ask.at(Ask.Stage.REJECTED));
@@ -494,7 +494,7 @@ final class ContractAsks {
         step.by() == Side.FIRST && step.kind() == Step.Kind.MOVE, "no such contract");
     int sender = request.terms().first();
     Refusal.OVERLOADED.unless(
-        c.totals.invitations.hasRoomFor(sender, MOST_INVITATIONS, MOST_PER_END)
+        c.totals.invitations.hasRoomFor(sender, MOST_INVITATIONS, WAITING_FOR_ANYONE)
             && c.totals.failedInvitations.hasRoomFor(sender, MOST_FAILED, FAILED_FOR_ANYONE),
         "too many invitations");
     Refusal.NO_CAPACITY.unless(!c.overQuota.getAsBoolean(), "over the keepers' quota");
@@ -511,7 +511,6 @@ final class ContractAsks {
         asked.expiry() >= c.height()
             && asked.expiry() <= c.margins.askExpiry(c.height()) + c.margins.window(),
         "bad expiry");
-    Refusal.OVERLOADED.unless(hasRoom(contract, step.by()), "too many asks");
     Refusal.WRONG_STATE.unless(
         contract.isOpened() || contract.asks.isEmpty(), "the contract is not open yet");
     check(c, contract, step);
@@ -519,9 +518,10 @@ final class ContractAsks {
     AskBases.requireCurrent(!AskBases.isStale(contract, asked));
     tryOut(c, contract, step);
     MarginSteps.requireDueIfRoutine(c, contract, step);
+    Refusal.OVERLOADED.unless(c.askLimits.hasRoom(c, contract, step), "too many asks");
     boolean free = !needsApproval(contract, step);
     if (!free) {
-      c.askLimits.admit(c, contract);
+      c.askLimits.admitAsk(c, contract, step);
     }
     if (c.contracts.get(contract.address) == null) {
       c.contracts.add(contract);
@@ -566,10 +566,6 @@ final class ContractAsks {
     contract.asks.put(ask.until(expiry).at(Ask.Stage.GRANTED));
     contract.waits.progressed(c.height());
     contract.inFlight.leasesBehind |= contract.isFrozen();
-  }
-
-  private static boolean hasRoomForRejected(ContractState contract) {
-    return contract.asks.all().size() < 4 * MOST_PER_END;
   }
 
   private static void reply(ContractContext c, ContractState contract, Ask ask) {

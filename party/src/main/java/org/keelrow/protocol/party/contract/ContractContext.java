@@ -26,7 +26,7 @@ final class ContractContext extends MachineContext {
   final Table<Hash, ContractState> contracts;
   final Agenda agenda;
   final ContractTotals totals;
-  final AskLimits askLimits = new AskLimits();
+  final AskLimits askLimits;
   final PathFailures pathFailures = new PathFailures();
   final ContractPort port;
 
@@ -42,6 +42,7 @@ final class ContractContext extends MachineContext {
     ContractIndex preload = setup.contractIndex();
     totals = preload == null ? new ContractTotals(setup.invitations()) : preload.totals;
     agenda = preload == null ? new Agenda() : preload.agenda();
+    askLimits = new AskLimits(setup.allowed());
     overQuota = setup.overQuota();
     mailIsNewFrom = setup.mailIsNewFrom();
     rules = setup.rules();

@@ -33,8 +33,6 @@ final class ContractMoves {
   /** The second end's limit on leases that back nothing. One torn try must not stop the next. */
   private static final int MOST_SPARES = 2;
 
-  private static final int UNPROMPTED = 0x6d6f7665;
-
   private ContractMoves() {}
 
   /** The move that the first end is carrying out: the first that was granted. */
@@ -122,6 +120,8 @@ final class ContractMoves {
     } catch (Refused refused) {
       if (isUnprompted(move.step())) {
         HubPrices.onStuck(c, contract);
+      } else if (MarginSteps.isAmongTheDue(c, contract, move.step())) {
+        HubPrices.onStuck(c, contract, move.step());
       }
       ContractOutcomes.drop(c, contract, move.step(), Reply.Failed.of(refused));
     }
@@ -187,10 +187,9 @@ final class ContractMoves {
     Refusal.OVERLOADED.unless(
         !contract.isOpened() || SpareStakes.count(c, contract) < MOST_SPARES,
         "earlier leases of this contract have not ended yet");
-    Refusal.DECLINED.unless(
-        agreed.stream().anyMatch(step -> steps.needsAfter(step).equals(lease.stakes())),
-        "not the agreed stakes");
-    c.askLimits.admit(c, contract);
+    agreed.removeIf(step -> !steps.needsAfter(step).equals(lease.stakes()));
+    Refusal.DECLINED.unless(!agreed.isEmpty(), "not the agreed stakes");
+    c.askLimits.admitLease(c, contract, agreed);
   }
 
   static void onBegun(ContractState contract, Hash lease) {
@@ -212,16 +211,13 @@ final class ContractMoves {
   /** Says whether the contract could take such a move now. */
   static boolean moveUnprompted(ContractContext c, ContractState contract) {
     boolean may =
-        current(contract) == null
-            && contract.isLive()
-            && !ContractSteps.isMature(c, contract)
-            && ContractAsks.hasRoom(contract, Side.FIRST);
+        current(contract) == null && contract.isLive() && !ContractSteps.isMature(c, contract);
     if (may) {
       long id =
           Requests.idOf(
                       "move", out -> out.put(contract.address).count(contract.funding.leasesMade()))
                   << Integer.SIZE
-              | UNPROMPTED;
+              | Step.MOVE_TAG;
       ContractAsks.ask(c, contract, plainMove(Side.FIRST, id), Route.ANY);
     }
     return may;
@@ -229,7 +225,7 @@ final class ContractMoves {
 
   /** The id of a move that the node began by itself ends in a tag. */
   static boolean isUnprompted(Step move) {
-    return move.by() == Side.FIRST && (int) move.id() == UNPROMPTED;
+    return move.by() == Side.FIRST && (int) move.id() == Step.MOVE_TAG;
   }
 
   /**
@@ -298,7 +294,10 @@ final class ContractMoves {
         if (hasSilent(c, failed.hubs())) {
           c.pathFailures.clear(failed);
         }
-      } else if (contract.routing.attempts() == 0) {
+      } else if (contract.routing.attempts() == 0
+          && (contract.margining.failures() == 0
+              || MovePaths.untried(c, contract, stakes).noneMatch(price -> price <= limit))) {
+        // The tries of a margin step that has failed go on to other paths, while there are any.
         c.pathFailures.forget(contract.address);
       }
       hubs = MovePaths.best(c, contract, limit, stakes);
@@ -306,6 +305,15 @@ final class ContractMoves {
           && (hasSilent(c, hubs) || (failed != null && hasSilent(c, failed.hubs())))) {
         requireWayRoundIsAffordable(c, contract, limit, stakes);
       }
+    }
+    if (failed != null
+        && (hubs.isEmpty() || c.publishedRate(hubs) > limit)
+        && contract.isOpened()
+        && contract.funding.has(failed.address())
+        && c.height() < failed.since() + c.margins.window()) {
+      // Its proxy may be what leaves this end's channel too little for another path.
+      contract.wakeBy(c.height() + 1);
+      return;
     }
     List<List<Integer>> again =
         chosen ? List.of() : worthWaitingFor(c, contract, hubs, limit, stakes);

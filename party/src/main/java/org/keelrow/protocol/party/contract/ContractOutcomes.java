@@ -197,6 +197,7 @@ final class ContractOutcomes {
     Ask ask = contract.asks.get(id);
     if (ask != null && !open) {
       AskOutcomes.mayBeUndone(c, contract, before, ask, step);
+      c.askLimits.onSigned(c, contract, step);
     }
     boolean asked = contract.asks.remove(id);
     contract.inFlight.queue.remove(id);
@@ -262,7 +263,7 @@ final class ContractOutcomes {
     if (ask == null
         && failed.code() == Refusal.NEEDS_APPROVAL
         && step.kind() == Step.Kind.APPLY
-        && ContractAsks.hasRoom(contract, contract.side)) {
+        && c.askLimits.hasRoom(c, contract, step)) {
       ContractAsks.ask(c, contract, step, Route.ANY);
       return;
     }

@@ -45,7 +45,7 @@ final class DueOperations {
     Step step = new Step(Side.FIRST, id, due.kind(), due.operation(), due.gain(), Hash.ZERO);
     if (c.backing(contract) != null
         && !ContractSteps.isMature(c, contract)
-        && ContractAsks.hasRoom(contract, Side.FIRST)
+        && c.askLimits.hasRoom(c, contract, step)
         && contract.asks.all().stream().noneMatch(ask -> isDue(c, contract, ask.step()))
         && !AskBases.wasRejected(c, contract, id)) {
       ContractAsks.ask(c, contract, step, Route.ANY);

@@ -19,6 +19,7 @@ import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.party.seam.ContractToLease;
 import org.keelrow.protocol.party.seam.LeaseFacts;
 import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.protocol.rules.Refused;
 
 /**
  * Keeps what a first end pays for a contract's path within the price that its owner accepted. Once
@@ -159,6 +160,23 @@ final class HubPrices {
     }
   }
 
+  /**
+   * A margin step has found no hubs. A call cannot wait for the next renewal, so the owner hears
+   * now if only dearer paths are left.
+   */
+  static void onStuck(ContractContext c, ContractState contract, Step step) {
+    Amounts stakes;
+    try {
+      stakes = new ContractSteps(c, contract).needsAfter(step);
+    } catch (Refused _) {
+      return; // It is outdated, and the next will tell.
+    }
+    long least = MovePaths.find(c, contract, stakes).mapToLong(c::publishedRate).min().orElse(0);
+    if (least > limit(c, contract)) {
+      askOwner(c, contract, least);
+    }
+  }
+
   /** A first end's contract is on a new lease. An open has accepted the price of its path. */
   static void onMoved(ContractContext c, ContractState contract, Step move, boolean open) {
     HubPrice before = contract.routing.price();
@@ -192,6 +210,7 @@ final class HubPrices {
     contract.asks.capPrices(accept.ratePpm());
     contract.markReady();
     contract.resize.endPause();
+    contract.margining.endPause();
     LeaseFacts backing = c.backing(contract);
     if (backing != null) {
       c.port.send(new ContractToLease.RateAccepted(backing.address()));

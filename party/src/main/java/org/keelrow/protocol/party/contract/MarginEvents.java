@@ -43,7 +43,7 @@ final class MarginEvents {
       contract.wakeBy(unmet);
       return;
     }
-    tell(c, contract, call.at(), Event.Kind.MARGIN_CALL, call.meetBy(), words(contract, call));
+    tell(c, contract, call.at(), Event.Kind.MARGIN_CALL, call.meetBy(), words(c, contract, call));
     if (!margin.isClosing()) {
       contract.wakeBy(Math.max(call.meetBy(), height + MarginSteps.tenMinutes(c, contract, rules)));
     } else if (isDecided(contract)) {
@@ -107,7 +107,7 @@ final class MarginEvents {
     }
   }
 
-  private static String words(ContractState contract, Margin.Call call) {
+  private static String words(ContractContext c, ContractState contract, Margin.Call call) {
     List<String> parts = new ArrayList<>();
     for (Side end : List.of(contract.side, contract.side.other())) {
       if (call.shortfalls().of(end) > 0) {
@@ -121,7 +121,10 @@ final class MarginEvents {
     String blocker = MarginSteps.blocker(contract);
     if (blocker.isEmpty()) {
       blocker =
-          contract.asks.hasOpen() ? "a step is under way" : "no margin step has been asked for";
+          contract.asks.all().stream()
+                  .anyMatch(ask -> MarginSteps.isAmongTheDue(c, contract, ask.step()))
+              ? "a step is under way"
+              : "no margin step has been asked for";
     }
     return (parts.isEmpty()
             ? "its last step was at a curve 30 days ago"

@@ -24,9 +24,6 @@ import org.keelrow.protocol.rules.Refused;
  * it at a newer curve, and freeing a month. The first end asks for them.
  */
 final class MarginSteps {
-  /** The id of such an ask ends in this. */
-  private static final int TAG = 0x6d61726e;
-
   /**
    * How long a step has been due when it is asked for, so that the other end finds it due too. It
    * is also the first pause after a failure.
@@ -66,8 +63,7 @@ final class MarginSteps {
       contract.wakeBy(at);
     } else if ((isNews || !contract.asks.hasOpen())
         && contract.versions.pending().isEmpty()
-        && c.backing(contract) != null
-        && ContractAsks.hasRoom(contract, Side.FIRST)) {
+        && c.backing(contract) != null) {
       List<Blob> ripe = new ArrayList<>(margin.call() == null ? inTurn(contract, orders) : orders);
       if (ripe.retainAll(dueOrders(c, contract, rules, c.height() - LAG))) {
         contract.wakeBy(c.height() + 1);
@@ -78,7 +74,7 @@ final class MarginSteps {
 
   /** Whether the first end's node has asked for it by itself. */
   static boolean isOwn(Step step) {
-    return step.by() == Side.FIRST && (int) step.id() == TAG;
+    return step.by() == Side.FIRST && (int) step.id() == Step.MARGIN_TAG;
   }
 
   /** The same, by more than an id that the other end chooses. */
@@ -130,6 +126,13 @@ final class MarginSteps {
     }
   }
 
+  /** This end has refused the other end's ask. One that is only stale is soon asked again. */
+  static void onRefused(ContractContext c, ContractState contract, Step step, Refused refused) {
+    if (isOwn(step) && refused.code() != Refusal.STALE && Portfolios.isOne(c, contract)) {
+      contract.margining.block("this end refused it: " + refused.detail());
+    }
+  }
+
   /** What stands in the way of a margin step, as far as this end knows; or empty. */
   static String blocker(ContractState contract) {
     if (contract.margining.limit() == 0 || !(contract.phase() instanceof Phase.Live)) {
@@ -169,7 +172,7 @@ final class MarginSteps {
                     "margin",
                     out -> out.put(contract.address).count(c.height()).count(contract.heldRank()))
                 << Integer.SIZE
-            | TAG;
+            | Step.MARGIN_TAG;
     for (Blob order : orders) {
       try {
         Step step = Portfolios.stepFor(c, contract, rules, id, order);
@@ -194,7 +197,7 @@ final class MarginSteps {
         "the margin step would take this end's whole stake, so it needs its owner's word");
   }
 
-  private static boolean isAmongTheDue(ContractContext c, ContractState contract, Step step) {
+  static boolean isAmongTheDue(ContractContext c, ContractState contract, Step step) {
     return Portfolios.rulesOf(c, contract) instanceof MarginRules rules
         && contract.isLive()
         && hasAnOperation(step)

@@ -61,6 +61,13 @@ final class Margining extends Stored.Part implements Writable {
     changed();
   }
 
+  void endPause() {
+    if (notBefore > 0) {
+      notBefore = 0;
+      changed();
+    }
+  }
+
   void told(long height) {
     toldUpTo = height;
     save();

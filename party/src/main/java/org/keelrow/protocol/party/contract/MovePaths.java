@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.doc.Amounts;
@@ -77,6 +78,13 @@ final class MovePaths {
         .filter(
             hubs -> hubs.stream().noneMatch(c.credit::isSilent) && c.publishedRate(hubs) <= limit)
         .findFirst();
+  }
+
+  /** The prices of the best paths that the contract has not tried lately. */
+  static LongStream untried(ContractContext c, ContractState contract, Amounts stakes) {
+    return without(c, contract, stakes, _ -> false)
+        .filter(hubs -> !hubs.isEmpty())
+        .mapToLong(c::publishedRate);
   }
 
   /**

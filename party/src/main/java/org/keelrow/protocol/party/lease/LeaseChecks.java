@@ -10,6 +10,7 @@ import org.keelrow.protocol.doc.Proxy;
 import org.keelrow.protocol.party.seam.ChannelFacts;
 import org.keelrow.protocol.party.seam.LeaseToContract;
 import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.protocol.rules.Refused;
 
 /**
  * Whether a party takes part in a lease, and whether it may sign a version of it (rules 5 to 7).
@@ -277,7 +278,6 @@ final class LeaseChecks {
     Refusal.DECLINED.unless(
         offer != null && offer.lends(total) && !lending.draining(), "not lending this");
     Refusal.RATE_TOO_LOW.unless(paysEnough(c, lease, draft), "the rate is below the offer");
-    Refusal.NO_CAPACITY.unless(!c.overQuota.getAsBoolean(), "over the keepers' quota");
     passTheGate(c, lease, draft);
     Refusal.OVERLOADED.unless(
         c.height() <= c.margins.lastOffer(lease.terms), "it came too late to arm in time");
@@ -285,8 +285,16 @@ final class LeaseChecks {
     Refusal.NO_CAPACITY.unless(
         c.totals.openLeases() < c.margins.handOffsPerBlock() * c.params.lease() / 4,
         "the ledger could not hand off more in time");
-    c.totals.unpaid.check(c, lease);
-    c.totals.unarmed.admit(c, lease);
+    try {
+      Refusal.NO_CAPACITY.unless(!c.overQuota.getAsBoolean(), "over the keepers' quota");
+      c.totals.unpaid.check(c, lease);
+      c.totals.unarmed.admit(c, lease);
+    } catch (Refused noRoom) {
+      if (!c.totals.successors.admit(c, lease)) {
+        throw noRoom;
+      }
+    }
+    c.totals.unarmed.holdBackUnlessOnCredit(lease);
     c.totals.unpaid.admitted(c, lease);
   }
 }

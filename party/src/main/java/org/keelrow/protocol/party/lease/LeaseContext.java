@@ -8,6 +8,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.party.Allowances;
 import org.keelrow.protocol.party.Setup;
 import org.keelrow.protocol.party.core.Agenda;
 import org.keelrow.protocol.party.core.MachineContext;
@@ -32,6 +33,7 @@ final class LeaseContext extends MachineContext {
   final PotClaims potClaims;
   final LeasePort port;
   final BooleanSupplier overQuota;
+  final Allowances allowed;
 
   /** By channel, the status whose money was last counted against the proxies. */
   final Map<Integer, Status.Channel> audited = new HashMap<>();
@@ -43,6 +45,7 @@ final class LeaseContext extends MachineContext {
     this.port = port;
     store = setup.store();
     overQuota = setup.overQuota();
+    allowed = setup.allowed();
     unseen =
         new UnseenStatuses(
             account,

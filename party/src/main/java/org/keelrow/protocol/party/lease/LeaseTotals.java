@@ -23,6 +23,7 @@ final class LeaseTotals {
 
   final FeeReserve reserve;
   final UnarmedLeases unarmed = new UnarmedLeases();
+  final Successors successors = new Successors();
   final Crossings crossings = new Crossings();
   final HubTotals hub = new HubTotals();
   final UnpaidWork unpaid;
@@ -72,6 +73,7 @@ final class LeaseTotals {
     reserve.add(lease, exposure, sign);
     if (lease.isHub()) {
       unarmed.add(lease, exposure, sign);
+      successors.add(lease, exposure, sign);
       unpaid.add(lease, exposure, sign);
       crossings.add(lease, exposure, sign);
       hub.add(lease, exposure, sign);

@@ -27,6 +27,7 @@ final class Leases {
     Verdict verdict = Grounds.toRemove(c, lease);
     if (lease.isHub() && (lease.isArmed() || verdict != null)) {
       c.totals.unarmed.decided(c, lease);
+      c.totals.successors.decided(c, lease);
     }
     if (verdict == null) {
       if (lease.isFirst()) {

@@ -1,7 +1,6 @@
 package org.keelrow.protocol.party.lease;
 
 import org.keelrow.protocol.command.LeaseView;
-import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.doc.Interest;
 import org.keelrow.protocol.doc.Proxy;
 import org.keelrow.protocol.rules.Refusal;
@@ -42,6 +41,21 @@ final class LockGate {
     return cents <= Math.max(granted, Math.ceil(MOST_RESERVE * total));
   }
 
+  /**
+   * Whether a neighbour's unarmed leases, in all and through this lease's next channel, come to at
+   * most half of what a hub's budget and caps have left.
+   */
+  static boolean leavesHalf(LeaseContext c, LeaseState lease, long inAll, long onward) {
+    long budget = c.policy().lending().budget() - c.totals.committed();
+    return inAll <= Math.min(budget, leftUnderCap(c, lease, lease.position - 1)) / 2
+        && onward <= leftUnderCap(c, lease, lease.position) / 2;
+  }
+
+  private static long leftUnderCap(LeaseContext c, LeaseState lease, int hop) {
+    int neighbour = c.channelOf(lease, hop).peer();
+    return c.policy().lending().capFor(neighbour) - c.totals.crossings.totalWith(neighbour);
+  }
+
   private static void requireRoomFor(LeaseContext c, LeaseState lease) {
     boolean isCounted = lease.inFlight.counted.stage() != LeaseView.Stage.ENDED;
     FeeReserve reserve = c.totals.reserve;
@@ -53,14 +67,10 @@ final class LockGate {
     }
 
     long more = isCounted ? 0 : lease.terms.total();
-    Policy.Lending lending = c.policy().lending();
     Refusal.NO_CAPACITY.unless(
-        c.totals.committed() + more <= lending.budget(), "over the capital budget");
+        c.totals.committed() + more <= c.policy().lending().budget(), "over the capital budget");
     for (int hop : lease.hops()) {
-      int neighbour = c.channelOf(lease, hop).peer();
-      Refusal.NO_CAPACITY.unless(
-          c.totals.crossings.totalWith(neighbour) + more <= lending.capFor(neighbour),
-          "over a neighbour's cap");
+      Refusal.NO_CAPACITY.unless(more <= leftUnderCap(c, lease, hop), "over a neighbour's cap");
     }
   }
 }

@@ -80,26 +80,31 @@ final class UnarmedLeases {
   /** The last of a hub's checks on a new lease, since it takes note of one that passes. */
   void admit(LeaseContext c, LeaseState lease) {
     Flow flow = Flow.of(lease);
-    long others = countFrom.getOrDefault(flow.from, 0);
     Refusal.OVERLOADED.unless(
-        others < c.policy().lending().unarmedCap(), "too many unarmed leases");
-    boolean onCredit = askedBy(flow.from) + lease.terms.total() <= creditOf(flow.from);
+        countFrom.get(flow.from) < c.policy().lending().unarmedCap(), "too many unarmed leases");
     boolean failing = isFailing(c, flow);
+    long total = lease.terms.total();
+    Amounts own = stakesByFlow.getOrDefault(flow, Amounts.NONE);
     // Without credit, accounts share one half, or many of them could each halve what is left.
     Amounts taken =
-        onCredit
-            ? stakesByFlow.getOrDefault(flow, Amounts.NONE)
+        isOnCredit(lease)
+            ? own
             : stakesByChannel
                 .getOrDefault(flow.channel, Amounts.NONE)
                 .minus(failing ? Amounts.NONE : stakesOfTheFailing(c, flow.channel));
-    if (!halfOfWhatIsFree(c, lease).covers(taken.plus(lease.terms.stakes()))) {
+    if (!halfOfWhatIsFree(c, lease).covers(taken.plus(lease.terms.stakes()))
+        || !LockGate.leavesHalf(c, lease, askedBy(flow.from) + total, own.total() + total)) {
+      // A neighbour that is a hub brings strangers' leases, so smaller ones must not keep this out.
       Refusal.OVERLOADED.unless(
-          others == 0
+          total > own.total()
               && c.height() >= restingUntil.getOrDefault(new Group(flow.channel, failing), 0L),
           "too much is locked for unarmed leases");
       overShare.put(lease.address, new OverShare(c.height(), failing));
     }
-    if (!onCredit) {
+  }
+
+  void holdBackUnlessOnCredit(LeaseState lease) {
+    if (!isOnCredit(lease)) {
       heldBack.add(lease.address);
     }
   }
@@ -137,6 +142,11 @@ final class UnarmedLeases {
     long fresh = c.height() - BLOCKS_PER_BLOCK_HELD * (2L * c.margins.window() + 2);
     long from = Math.max(fresh, restingUntil.getOrDefault(group, fresh));
     restingUntil.put(group, from + BLOCKS_PER_BLOCK_HELD * (c.height() - failed.since + 1));
+  }
+
+  private boolean isOnCredit(LeaseState lease) {
+    int from = lease.partyAt(lease.position - 1);
+    return askedBy(from) + lease.terms.total() <= creditOf(from);
   }
 
   private boolean isFailing(LeaseContext c, Flow flow) {

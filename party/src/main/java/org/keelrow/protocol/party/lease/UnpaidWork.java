@@ -19,8 +19,8 @@ import org.keelrow.protocol.store.Write;
  * forgets less than one.
  */
 final class UnpaidWork {
-  /** Costs are counted in these parts of a fee. A lease's record and events cost one. */
-  private static final int PARTS_PER_FEE = 256;
+  /** Costs are counted in these parts of a fee. */
+  static final int PARTS_PER_FEE = 256;
 
   private static final int FEES_FOR_ANYONE = 64;
 
@@ -93,6 +93,11 @@ final class UnpaidWork {
     return earned / Interest.FINE_PER_CENT >= params.fee();
   }
 
+  /** How many fees one who borrows so much may cost in a lease length. */
+  long feesEarnedBy(long borrowed) {
+    return borrowed / CENTS_LENT_PER_CENT / fee;
+  }
+
   /** Refuses a new lease whose neighbour has cost too much, or could with its open leases. */
   void check(LeaseContext c, LeaseState lease) {
     long credit = c.totals.unarmed.creditOf(neighbour(lease));
@@ -104,9 +109,9 @@ final class UnpaidWork {
               && c.totals.reserve.hasRoomFor(c, lease, held),
           "too many small leases");
     }
-    long earned = (credit + lease.terms.total()) / CENTS_LENT_PER_CENT / fee;
+    long earned = feesEarnedBy(credit + lease.terms.total());
     // Leases that are not armed yet may pay for themselves, but not for what is spent already.
-    long asked = c.totals.unarmed.askedBy(neighbour(lease)) / CENTS_LENT_PER_CENT / fee;
+    long asked = feesEarnedBy(c.totals.unarmed.askedBy(neighbour(lease)));
     long toCome = Math.max(0, coverNoFee.getOrDefault(neighbour(lease), 0) - asked);
     Refusal.DECLINED.unless(
         costsOf(c, lease).parts / PARTS_PER_FEE + toCome < FEES_FOR_ANYONE + earned,
@@ -114,7 +119,7 @@ final class UnpaidWork {
   }
 
   void admitted(LeaseContext c, LeaseState lease) {
-    charge(c, lease, 1);
+    charge(c, lease, c.allowed.partsPerLease());
   }
 
   /** The ledger took this hub's claim or hand-off of the lease in the block at a height. */
