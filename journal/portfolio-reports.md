@@ -17,7 +17,8 @@ The state cannot say, since its cash belongs to no month.
 | Keep each month's cost in the party's record | It reads nothing. It is a new stored format, and gives no earlier day. |
 | **Add up the `TRADED` events since the open** | The first report after a start reads all the party's events since its oldest portfolio opened. Later ones read only what is new. |
 
-The node keeps each month's lots, cost and realised gain after each block that traded it, so any day is one look-up for each month. The first read takes
+The node keeps each month's lots, cost and realised gain at the end of each of the last 45 days and of any day that is asked about, so a day is one look-up for each month. An
+older day reads the events again. It first kept them after every block, which [killed a node](bugs/brink-6.md). The first read takes
 [one or two seconds](large-books.md) for 100,000 trades. If that hurts, the third option is the way to bound it. If an event is lost, the report leaves the portfolios out and says so.
 
 Netting is at the average cost. First in, first out would keep every open trade, and gives the same result for each day. The cost is kept in whole

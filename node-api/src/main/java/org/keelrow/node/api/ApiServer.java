@@ -36,6 +36,7 @@ import org.keelrow.node.api.blotter.Blotters;
 import org.keelrow.node.api.commands.Commands;
 import org.keelrow.node.api.commands.Countersigning;
 import org.keelrow.node.api.common.Names;
+import org.keelrow.node.api.results.ReportRoom;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -125,7 +126,13 @@ public final class ApiServer implements AutoCloseable {
             .disableServerHeader()
             .setHeader(HttpHeaderNames.X_CONTENT_TYPE_OPTIONS, "nosniff")
             .service(
-                grpc(new KeelrowService(access, commands, blotters, tokenCalls)),
+                grpc(
+                    new KeelrowService(
+                        access,
+                        commands,
+                        blotters,
+                        tokenCalls,
+                        new ReportRoom(limits.heapBytes()))),
                 Gate::beforeTheBody)
             .serviceUnder("/docs", Gate.beforeTheBody(new DocService()))
             .serviceUnder(

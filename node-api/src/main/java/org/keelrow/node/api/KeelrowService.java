@@ -107,6 +107,7 @@ import org.keelrow.node.api.common.IssuerMapping;
 import org.keelrow.node.api.common.Names;
 import org.keelrow.node.api.common.PortfolioMapping;
 import org.keelrow.node.api.results.DeskBook;
+import org.keelrow.node.api.results.ReportRoom;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Summary;
@@ -124,11 +125,14 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
   private final EventFeed events;
   private final LedgerReport ledger;
   private final NodeReport node;
+  private final ReportRoom room;
   private final Map<Integer, EndedToday> closed = new ConcurrentHashMap<>();
   private final Map<Integer, DeskBook> desks = new ConcurrentHashMap<>();
   private final Map<Integer, InterestBook> interest = new ConcurrentHashMap<>();
 
-  KeelrowService(Access access, Commands commands, Blotters blotters, TokenCalls tokens) {
+  KeelrowService(
+      Access access, Commands commands, Blotters blotters, TokenCalls tokens, ReportRoom room) {
+    this.room = room;
     this.host = access.host();
     this.tokens = tokens;
     this.access = access;
@@ -308,6 +312,7 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
         false,
         id ->
             PositionBook.of(
+                host.lastEvent(id),
                 host.views(id),
                 names,
                 closed.computeIfAbsent(id, _ -> new EndedToday(host, id, names))));
@@ -322,8 +327,8 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
         false,
         id ->
             desks
-                .computeIfAbsent(id, _ -> new DeskBook(host, id, names))
-                .report(query, () -> blotters.books(id)));
+                .computeIfAbsent(id, _ -> new DeskBook(host, id, names, room))
+                .report(query, books -> blotters.books(id, books)));
   }
 
   @Override

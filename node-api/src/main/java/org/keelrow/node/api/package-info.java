@@ -34,9 +34,12 @@
  *       OVERLOADED}, and parties with unsaved writes wait.
  *   <li>Queries that are worked on at once: one for each 48 MB of heap, from 4 to 64. Beyond that:
  *       they wait.
- *   <li>A party's trades, kept for its reports: those of the last 45 days. A report of an older day
- *       holds all since then while it runs. Beyond that: the heap drops what is kept, and the next
- *       report reads it again.
+ *   <li>What books hold while they are worked out: a quarter of the heap, and 4 MiB for each.
+ *       Beyond that: a book is made again with only its own days and the contracts that are live
+ *       together, and then gets {@code OVERLOADED}, or {@code NO_CAPACITY} if it would not fit
+ *       alone.
+ *   <li>A party's trades, kept between its reports: those of the last 45 days. Beyond that: the
+ *       heap drops what is kept, and the next report reads it again.
  *   <li>Blotter files being read: one. Beyond that: they wait.
  *   <li>Notices that a blotter's row owes to former counterparties: 8. Beyond that: the oldest is
  *       dropped.

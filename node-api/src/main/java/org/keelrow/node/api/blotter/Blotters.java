@@ -6,12 +6,12 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.TextFormat;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiConsumer;
 import java.util.function.LongUnaryOperator;
 import org.keelrow.api.v1.AuditEntry;
 import org.keelrow.api.v1.BlotterPage;
@@ -208,19 +208,17 @@ public final class Blotters implements AutoCloseable {
     return found.setNextPageToken(page.nextToken()).build();
   }
 
-  /** By contract, the book of each row that names one. */
-  public Map<Hash, String> books(int account) {
-    Map<Hash, String> books = new HashMap<>();
+  /** Visits the contract and the book of each row that has both. */
+  public void books(int account, BiConsumer<Hash, String> visitor) {
     TradeNote.visit(
         new Notes(host, account),
         "",
         note -> {
           if (!note.book().isEmpty() && !note.contract().isZero()) {
-            books.put(note.contract(), note.book());
+            visitor.accept(note.contract(), note.book());
           }
           return true;
         });
-    return books;
   }
 
   public BlotterTotals totals(int account) {

@@ -1,8 +1,7 @@
 package org.keelrow.node.api.books;
 
 import java.time.LocalDate;
-import java.util.HashSet;
-import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.keelrow.node.Host;
 import org.keelrow.node.api.common.LedgerCalendar;
@@ -20,7 +19,6 @@ public final class EndedToday {
   private final Host host;
   private final int account;
   private final Names names;
-  private final Set<Hash> ended = new HashSet<>();
   private PositionBook sums;
   private LocalDate day = LocalDate.MIN;
   private long read;
@@ -32,8 +30,12 @@ public final class EndedToday {
     sums = new PositionBook(names);
   }
 
-  /** Adds them to a book, with those that are settled and whose money is still being collected. */
-  synchronized void addTo(PositionBook book, List<ContractView> settled) {
+  /**
+   * Adds them to a book, with those that are settled and whose money is still being collected.
+   *
+   * @param settled those, as their records were read after an event
+   */
+  synchronized void addTo(PositionBook book, Set<Hash> settled, long afterEvent) {
     Views views = host.views(account);
     long last = host.lastEvent(account);
     LedgerCalendar calendar = LedgerCalendar.of(host);
@@ -41,7 +43,6 @@ public final class EndedToday {
     if (!today.equals(day)) {
       read = new EventRange(0, last).within(today.toString(), "", views, calendar.clock()).after();
       day = today;
-      ended.clear();
       sums = new PositionBook(names);
     }
     new EventRange(read, last)
@@ -49,14 +50,22 @@ public final class EndedToday {
             views,
             event -> {
               if (event.kind() == Event.Kind.CONTRACT_ENDED
-                  && views.contract(event.subject()) instanceof ContractView view
-                  && ended.add(view.address())) {
+                  && views.contract(event.subject()) instanceof ContractView view) {
                 sums.addClosed(view);
               }
               read = event.number();
               return true;
             });
     book.addClosed(sums);
-    settled.stream().filter(view -> !ended.contains(view.address())).forEach(book::addClosed);
+    new EventRange(afterEvent, read)
+        .read(
+            views,
+            event -> {
+              if (event.kind() == Event.Kind.CONTRACT_ENDED) {
+                settled.remove(event.subject());
+              }
+              return true;
+            });
+    settled.stream().map(views::contract).filter(Objects::nonNull).forEach(book::addClosed);
   }
 }

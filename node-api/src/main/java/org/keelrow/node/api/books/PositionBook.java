@@ -2,10 +2,9 @@ package org.keelrow.node.api.books;
 
 import java.math.BigInteger;
 import java.time.YearMonth;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -46,7 +45,7 @@ public final class PositionBook {
   private final Map<Key, Sum> sums = new HashMap<>();
 
   private final Map<PublishedPrice, OptionalLong> published = new HashMap<>();
-  private final List<ContractView> settled = new ArrayList<>();
+  private final Set<Hash> settled = new HashSet<>();
   private final Names names;
   private boolean hasPortfolio;
 
@@ -54,11 +53,14 @@ public final class PositionBook {
     this.names = names;
   }
 
-  public static Positions of(Views views, Names names, EndedToday ended) {
+  /**
+   * @param lastEvent as it was before this call
+   */
+  public static Positions of(long lastEvent, Views views, Names names, EndedToday ended) {
     PositionBook book = new PositionBook(names);
     views.contracts(Hash.ZERO, book::add);
     try {
-      ended.addTo(book, book.settled);
+      ended.addTo(book, book.settled, lastEvent);
     } catch (MissingEvents | Refused _) {
       // A desk needs its open positions even while its history is away.
       return book.show().toBuilder().setClosedUnknown(true).build();
@@ -93,7 +95,7 @@ public final class PositionBook {
           .filter(month -> month.lots() > 0 || month.realised() != 0)
           .forEach(month -> add(view, month, report.finalPrice(month, state)));
     } else if (version.settled() && view.phase() != ContractView.Phase.ENDED) {
-      settled.add(view);
+      settled.add(view.address());
     }
     return true;
   }

@@ -30,8 +30,10 @@ import org.keelrow.protocol.rules.Refusal;
 
 /** A party's events as CSV, with a running balance for each channel and for its ledger account. */
 public final class Statement {
-  private static final int EVENTS_PER_CHUNK = 4000;
-  private static final int CHUNKS_AHEAD = 6;
+  /** What it reads ahead must fit the 1 MiB that a stream takes of its token's share. */
+  private static final int EVENTS_PER_CHUNK = 1000;
+
+  private static final int CHUNKS_AHEAD = 4;
   private static final int ROUNDS = 50;
   private static final Executor ASIDE = Thread::startVirtualThread;
 

@@ -5,8 +5,10 @@
  * in {@code node-api} answers for any day from today's records and the events since that day, since
  * each step's event has the state before it and each end's has the terms. It keeps the last 45 days
  * in memory for as long as there is room, and reads a record again only after an event about it, or
- * once a day is over. {@code LedgerCalendar} gives each block its day, and {@code BookDoubts} says
- * why a book may be wrong.
+ * once a day is over. Of a contract's steps it keeps one for each day's end. A report of an older
+ * day, or one whose 45 days do not fit its {@code ReportRoom}, sums each contract as its events end
+ * it and then forgets it. {@code LedgerCalendar} gives each block its day, and {@code BookDoubts}
+ * says why a book may be wrong.
  *
  * <p>A curve's price is for the whole month, with the days that were posted by the curve's date.
  * The other weekdays share what is left of it, and a later value takes the place of its day's

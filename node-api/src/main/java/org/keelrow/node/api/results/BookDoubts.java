@@ -4,14 +4,29 @@ import org.keelrow.api.v1.Book;
 
 /** Says why a book may be wrong. Every form of a report shows these words, and no others. */
 final class BookDoubts {
-  private BookDoubts() {}
+  private final long after;
+  private final long closed;
+  private int unclear;
+  private int undecided;
 
   /**
    * @param after the last block before the range
    * @param closed the last block of the range's days that are over
    */
-  static void addTo(
-      Book.Builder book, TradeHistory history, long after, long closed, boolean clockWasWrong) {
+  BookDoubts(long after, long closed) {
+    this.after = after;
+    this.closed = closed;
+  }
+
+  void add(Trade trade, boolean isBooked) {
+    if (trade.unclearUntil > after && isBooked) {
+      unclear++;
+    } else if (trade.unbookedSince <= closed) {
+      undecided++;
+    }
+  }
+
+  void addTo(Book.Builder book, boolean clockWasWrong) {
     if (book.getResultUnknown()) {
       book.addDoubts("The result is not known, since some of the node's events cannot be read.");
     }
@@ -19,15 +34,6 @@ final class BookDoubts {
       book.addDoubts(
           "That leaves out %s; see 'keelrow portfolio show'."
               .formatted(count(book.getPortfoliosLeftOut(), "portfolio")));
-    }
-    int unclear = 0;
-    int undecided = 0;
-    for (Trade trade : history.trades()) {
-      if (trade.unclearUntil > after && history.isBooked(trade)) {
-        unclear++;
-      } else if (trade.unbookedSince <= closed) {
-        undecided++;
-      }
     }
     book.setContractsInDoubt(unclear + undecided);
     if (unclear > 0) {

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.v1.Book;
 import org.keelrow.api.v1.BookQuery.Grouping;
@@ -19,6 +20,7 @@ import org.keelrow.rules.MonthValue;
 /** Sums trades into a report's rows, from the end of one day to the end of another. */
 final class BookSums {
   private static final int MOST_ROWS = 20_000;
+  private static final int ROW_BYTES = 800;
 
   /** A part that the rows are not grouped by is the same for all. */
   private record Key(
@@ -28,13 +30,20 @@ final class BookSums {
   private final boolean byIndex;
   private final boolean byMonth;
   private final boolean byPeer;
-  private final Map<Hash, String> books;
+  private final Supplier<Map<Hash, String>> books;
+  private final ReportRoom.Claim claim;
   private final Months.Prices start;
   private final Months.Prices end;
   private final Map<Key, RowSum> rows = new HashMap<>();
   private @Nullable RowSum total;
 
-  BookSums(List<Grouping> by, Map<Hash, String> books, Months.Prices start, Months.Prices end) {
+  BookSums(
+      List<Grouping> by,
+      Supplier<Map<Hash, String>> books,
+      Months.Prices start,
+      Months.Prices end,
+      ReportRoom.Claim claim) {
+    this.claim = claim;
     this.by = by;
     byIndex = by.contains(Grouping.INDEX);
     byMonth = by.contains(Grouping.MONTH);
@@ -48,7 +57,7 @@ final class BookSums {
    * @param last the last block whose changes count
    */
   void add(Trade trade, long last) {
-    String book = books.isEmpty() ? "" : books.getOrDefault(trade.address, "");
+    String book = books.get().getOrDefault(trade.address, "");
     List<Lot> before = trade.at(start.height);
     List<Lot> after = trade.at(last);
     boolean closed = trade.closedIn(start.height, last);
@@ -118,6 +127,7 @@ final class BookSums {
     RowSum row = rows.get(key);
     if (row == null) {
       Inputs.require(rows.size() < MOST_ROWS, "over 20,000 rows; group them by less");
+      claim.add(ROW_BYTES);
       row = new RowSum(source);
       rows.put(key, row);
     }

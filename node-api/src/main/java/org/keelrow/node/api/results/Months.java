@@ -1,7 +1,9 @@
 package org.keelrow.node.api.results;
 
 import java.time.YearMonth;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
@@ -28,17 +30,29 @@ final class Months {
 
   private record Timing(int source, long cutOff, @Nullable Waits waits) {}
 
+  private static final int TERMS_BYTES = 320;
+  private static final int VALUE_BYTES = 80;
+
+  private final ReportRoom.Kept size;
   private final Map<PublishedPrice, Source> sources = new HashMap<>();
   private final Map<Timing, Month> months = new HashMap<>();
+
+  Months(ReportRoom.Kept size) {
+    this.size = size;
+  }
 
   Month of(ForwardTerms terms) {
     Source source = sources.computeIfAbsent(new PublishedPrice(terms), _ -> source(terms));
     return months.computeIfAbsent(
         new Timing(source.number, terms.cutOff(), terms.waits()),
-        _ -> new Month(months.size(), source, terms));
+        _ -> {
+          size.add(TERMS_BYTES);
+          return new Month(months.size(), source, terms);
+        });
   }
 
   private Source source(ForwardTerms terms) {
+    size.add(2 * TERMS_BYTES);
     LotUnit whole = terms.unit() == LotUnit.HALF_DAY ? LotUnit.DAY : terms.unit();
     Index index = new Index(IndexNames.key(terms.index()), terms.publisher(), whole);
     return new Source(sources.size(), index, terms.dates().month(), terms);
@@ -62,52 +76,50 @@ final class Months {
     return MonthValue.expected(month, fixings);
   }
 
-  /** Only for the months that are known by now. */
-  Prices at(Fixings fixings) {
-    return new Prices(fixings, sources.size(), months.size());
-  }
-
   /** One day's values, each worked out when it is first wanted. */
   static final class Prices {
     final Fixings fixings;
     final long height;
-    private final @Nullable MonthValue[] bySource;
-    private final @Nullable MonthValue[] inPortfolios;
-    private final @Nullable MonthValue[] byMonth;
+    private final ReportRoom.Claim claim;
+    private final List<@Nullable MonthValue> bySource = new ArrayList<>();
+    private final List<@Nullable MonthValue> inPortfolios = new ArrayList<>();
+    private final List<@Nullable MonthValue> byMonth = new ArrayList<>();
 
-    private Prices(Fixings fixings, int sources, int months) {
+    Prices(Fixings fixings, ReportRoom.Claim claim) {
       this.fixings = fixings;
+      this.claim = claim;
       height = fixings.height();
-      bySource = new MonthValue[sources];
-      inPortfolios = new MonthValue[sources];
-      byMonth = new MonthValue[months];
     }
 
     MonthValue of(Month month) {
-      MonthValue value = byMonth[month.number];
-      if (value == null) {
-        value =
-            height < month.terms.cutOff() ? of(month.source) : MonthValue.of(month.terms, fixings);
-        byMonth[month.number] = value;
+      if (height < month.terms.cutOff()) {
+        Source source = month.source;
+        return known(bySource, source.number) instanceof MonthValue value
+            ? value
+            : keep(bySource, source.number, MonthValue.expected(source.terms, fixings));
       }
-      return value;
+      return known(byMonth, month.number) instanceof MonthValue value
+          ? value
+          : keep(byMonth, month.number, MonthValue.of(month.terms, fixings));
     }
 
     MonthValue inAPortfolio(Source source) {
-      MonthValue value = inPortfolios[source.number];
-      if (value == null) {
-        value = Months.inAPortfolio(source.terms, fixings);
-        inPortfolios[source.number] = value;
-      }
-      return value;
+      return known(inPortfolios, source.number) instanceof MonthValue value
+          ? value
+          : keep(inPortfolios, source.number, Months.inAPortfolio(source.terms, fixings));
     }
 
-    private MonthValue of(Source source) {
-      MonthValue value = bySource[source.number];
-      if (value == null) {
-        value = MonthValue.expected(source.terms, fixings);
-        bySource[source.number] = value;
+    private @Nullable MonthValue known(List<@Nullable MonthValue> values, int number) {
+      while (values.size() <= number) {
+        claim.add(Long.BYTES);
+        values.add(null);
       }
+      return values.get(number);
+    }
+
+    private MonthValue keep(List<@Nullable MonthValue> values, int number, MonthValue value) {
+      claim.add(VALUE_BYTES);
+      values.set(number, value);
       return value;
     }
   }

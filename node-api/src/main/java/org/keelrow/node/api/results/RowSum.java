@@ -103,7 +103,8 @@ final class RowSum {
     long lots = Math.abs(lot.lots());
     (lot.lots() > 0 ? bought : sold).add(lots, lot.month().terms().unit(), lot.price() * lots);
     long used = lot.usedPpm(value);
-    if (used > nearestPpm) {
+    if (used > nearestPpm
+        || (used == nearestPpm && nearest != null && trade.order < nearest.order)) {
       nearestPpm = used;
       nearest = trade;
     }

@@ -30,7 +30,18 @@ final class Trade {
     }
   }
 
+  private static final int BYTES = 280;
+  private static final int STEP_BYTES = 120;
+  private static final int LOT_BYTES = 72;
+
   final Hash address;
+
+  /** Its place among the history's trades, which decides between equals in a report. */
+  final long order;
+
+  /** What the history has counted of its {@link #bytes}. */
+  long counted;
+
   String reference = "";
   int peer;
 
@@ -54,8 +65,16 @@ final class Trade {
   private List<Step> steps = List.of();
   private long[] closedGains = {};
 
-  Trade(Hash address) {
+  Trade(Hash address, long order) {
     this.address = address;
+    this.order = order;
+  }
+
+  /** About how much of the heap it takes. */
+  long bytes() {
+    long lots = (long) LOT_BYTES * latest.size();
+    long step = steps.isEmpty() ? 0 : STEP_BYTES + steps.getFirst().before.size() + lots;
+    return BYTES + reference.length() + params.size() + lots + step * steps.size();
   }
 
   boolean isKnown() {
@@ -104,18 +123,22 @@ final class Trade {
     closedAt = maturity;
   }
 
-  void changed(long event, long height, Blob before, Months months) {
+  void changed(long event, long height, Blob before, Months months, DayEnds ends) {
     if (isOther) {
       return;
     }
     Step step = new Step(event, height, before);
-    step.lots = isKnown() ? lotsOf(before, months) : List.of();
-    steps = steps.isEmpty() ? new ArrayList<>(1) : steps;
     int place = Collections.binarySearch(steps, step, Comparator.comparingLong(one -> one.event));
-    steps.add(place < 0 ? -place - 1 : place, step);
+    place = place < 0 ? -place - 1 : place;
+    // A day's end finds the first step after it, and no other.
+    if (place == 0 || ends.separates(steps.get(place - 1).height, height)) {
+      step.lots = isKnown() ? lotsOf(before, months) : List.of();
+      steps = steps.isEmpty() ? new ArrayList<>(1) : steps;
+      steps.add(place, step);
+    }
   }
 
-  /** What it held after a block, which is nothing unless it was open then. */
+  /** What it held after one of its history's days, which is nothing unless it was open then. */
   List<Lot> at(long height) {
     if (height < openedAt || height >= closedAt) {
       return List.of();

@@ -5,6 +5,8 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.node.api.books.EventRange;
 import org.keelrow.node.api.books.ViewMapping;
 import org.keelrow.protocol.codec.Blob;
@@ -25,12 +27,18 @@ import org.keelrow.rules.StripRules;
  * uses it at a time, and it is of no more use once a method has thrown.
  */
 final class TradeHistory {
-  final Months months = new Months();
+  private static final int PORTFOLIO_BYTES = 800;
+
+  final Months months;
+
+  /** The only heights that its trades can be asked about. */
+  final DayEnds ends;
 
   /** The height at which it read every record. */
   final long madeAt;
 
   private final Fixings fixings;
+  private final ReportRoom.Kept size;
   private final Map<Hash, Trade> trades = new LinkedHashMap<>();
 
   private final Map<Hash, HeldPortfolio> portfolios = new LinkedHashMap<>();
@@ -44,12 +52,16 @@ final class TradeHistory {
   private long read;
 
   private long since = Long.MAX_VALUE;
+  private long made;
 
   /**
    * @param lastEvent as it was before this call
    */
-  TradeHistory(Views views, long lastEvent, Fixings fixings) {
+  TradeHistory(Views views, long lastEvent, Fixings fixings, DayEnds ends, ReportRoom.Claim claim) {
     this.fixings = fixings;
+    this.ends = ends;
+    size = new ReportRoom.Kept(claim);
+    months = new Months(size);
     madeAt = fixings.height();
     unread = lastEvent;
     read = lastEvent;
@@ -58,6 +70,7 @@ final class TradeHistory {
         view -> {
           if (view.phase() != ContractView.Phase.ENDED) {
             take(view);
+            weigh(view.address());
           }
           return true;
         });
@@ -76,13 +89,17 @@ final class TradeHistory {
     return !trade.isOther || portfolios.containsKey(trade.address);
   }
 
-  /** The first height whose events it has. */
-  long since() {
-    return since;
+  void countFor(ReportRoom.Claim claim) {
+    size.countFor(claim);
   }
 
-  /** Takes in all the events from a height on. */
-  void cover(Views views, long lastEvent, long height) {
+  /**
+   * Takes in all the events from a height on.
+   *
+   * @param handOver if given, it gets each contract but a portfolio as the earlier events end it.
+   *     The history then forgets that one, and so serves no other report.
+   */
+  void cover(Views views, long lastEvent, long height, @Nullable Consumer<Trade> handOver) {
     Set<Hash> stale = new HashSet<>(undecided);
     new EventRange(read, lastEvent)
         .readOn(
@@ -91,6 +108,7 @@ final class TradeHistory {
               if (take(views, event)) {
                 stale.add(event.subject());
               }
+              weigh(event.subject());
               read = event.number();
               return true;
             });
@@ -102,6 +120,7 @@ final class TradeHistory {
           && (view.phase() != ContractView.Phase.ENDED || !tradeOf(address).isKnown())) {
         take(view);
       }
+      weigh(address);
     }
     if (height < since) {
       EventRange earlier = new EventRange(0, unread).from(height, views);
@@ -109,6 +128,13 @@ final class TradeHistory {
           views,
           event -> {
             take(views, event);
+            weigh(event.subject());
+            if (handOver != null
+                && event.kind() == Event.Kind.CONTRACT_ENDED
+                && !portfolios.containsKey(event.subject())
+                && forget(event.subject()) instanceof Trade over) {
+              handOver.accept(over);
+            }
             return true;
           });
       unread = earlier.after();
@@ -129,7 +155,7 @@ final class TradeHistory {
       case CONTRACT_UPDATED, CONTRACT_MOVED -> {
         Trade trade = tradeOf(event.subject());
         if (event.former() instanceof Former.State former) {
-          trade.changed(event.number(), event.signedAt(), former.state(), months);
+          trade.changed(event.number(), event.signedAt(), former.state(), months, ends);
         }
         if (event.former() == null || event.orEarlier()) {
           trade.unclearUntil = Math.max(trade.unclearUntil, event.height());
@@ -187,7 +213,7 @@ final class TradeHistory {
     boolean opened =
         view.isOpened() && view.phase() != ContractView.Phase.FAILED && state.size() > 0;
     if (!opened) {
-      trades.remove(view.address());
+      forget(view.address());
       portfolios.remove(view.address());
     }
     if (unbooked != null) {
@@ -223,6 +249,20 @@ final class TradeHistory {
   }
 
   private Trade tradeOf(Hash address) {
-    return trades.computeIfAbsent(address, Trade::new);
+    return trades.computeIfAbsent(address, _ -> new Trade(address, made++));
+  }
+
+  private void weigh(Hash address) {
+    if (trades.get(address) instanceof Trade trade) {
+      long bytes = trade.bytes() + (portfolios.containsKey(address) ? PORTFOLIO_BYTES : 0);
+      size.add(bytes - trade.counted);
+      trade.counted = bytes;
+    }
+  }
+
+  private @Nullable Trade forget(Hash address) {
+    Trade trade = trades.remove(address);
+    size.add(trade == null ? 0 : -trade.counted);
+    return trade;
   }
 }
