@@ -52,7 +52,9 @@ final class MovePaths {
     }
     Stream<List<Integer>> others =
         shunned.stream().flatMap(shun -> without(c, contract, stakes, barred.or(shun::contains)));
-    return Stream.concat(stays ? Stream.of(old) : Stream.empty(), others)
+    // Stream.concat would make each of the searches before it gave the first.
+    return Stream.of(stays ? Stream.of(old) : Stream.<List<Integer>>empty(), others)
+        .flatMap(paths -> paths)
         .filter(hubs -> !hubs.isEmpty());
   }
 

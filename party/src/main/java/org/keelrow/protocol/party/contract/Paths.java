@@ -23,8 +23,11 @@ import org.keelrow.protocol.doc.Side;
  * one. Others may still work, since the ledger does not show what has moved within a channel.
  */
 public final class Paths {
+  private static final int ANYONE = -1;
+
   /** How much speaks against going from one party on to a hub. */
   interface Doubts {
+    /** It is least from a party that does not exist. */
     int about(int from, int hub);
 
     /** Whether deposits still tell which paths to try first. */
@@ -34,6 +37,7 @@ public final class Paths {
   }
 
   private record Cost(int unfundedHops, int doubts, long ratePpm) implements Comparable<Cost> {
+    private static final Cost NONE = new Cost(0, 0, 0);
     private static final Comparator<Cost> ORDER =
         Comparator.comparingInt(Cost::unfundedHops)
             .thenComparingInt(Cost::doubts)
@@ -43,14 +47,23 @@ public final class Paths {
       return new Cost(unfundedHops + (funded ? 0 : 1), doubts + moreDoubts, ratePpm + moreRate);
     }
 
+    Cost plus(Cost more) {
+      return new Cost(
+          unfundedHops + more.unfundedHops, doubts + more.doubts, ratePpm + more.ratePpm);
+    }
+
     @Override
     public int compareTo(Cost other) {
       return ORDER.compare(this, other);
     }
   }
 
-  /** A whole path's cost includes its last hop, to the other end. */
-  private record Partial(Cost cost, List<Integer> hubs, boolean whole) {}
+  /**
+   * A whole path's cost includes its last hop, to the other end.
+   *
+   * @param atLeast no whole path that begins so costs less
+   */
+  private record Partial(Cost cost, Cost atLeast, List<Integer> hubs, boolean whole) {}
 
   private Paths() {}
 
@@ -90,7 +103,11 @@ public final class Paths {
         (_, hub) -> doubted.test(hub) ? 1 : 0);
   }
 
-  /** The same for a party that knows which first hubs it has room with, and what has failed. */
+  /**
+   * The same for a party that knows which first hubs it has room with, and what has failed. It is
+   * an A* search, since most hubs may be joined, and after an exit thousands look for a path at
+   * once.
+   */
   static List<Integer> cheapest(
       Directory directory,
       int from,
@@ -100,36 +117,52 @@ public final class Paths {
       IntPredicate avoid,
       IntPredicate mayBeFirst,
       Doubts doubts) {
+    Map<Integer, Boolean> known = new HashMap<>();
+    IntPredicate isUsable =
+        hub ->
+            known.computeIfAbsent(
+                hub,
+                _ ->
+                    hub != from
+                        && hub != to
+                        && lends(directory.offer(hub), stakes, maxRatePpm)
+                        && !avoid.test(hub));
+    Map<Integer, Cost> lastHops = new HashMap<>();
+    Cost leastToGo = null;
+    for (Map.Entry<Integer, Integer> link : directory.hubNeighbours(to).entrySet()) {
+      int hub = link.getKey();
+      if (holding(directory, link.getValue(), stakes) instanceof Status.Channel home
+          && directory.offer(hub) instanceof Profile.Offer offer
+          && isUsable.test(hub)) {
+        Cost hop = Cost.NONE.plus(!doubts.trustDeposits() || isFunded(home, hub, stakes), 0, 0);
+        lastHops.put(hub, hop);
+        Cost via = hop.plus(true, doubts.about(ANYONE, hub), offer.ratePpm());
+        leastToGo = leastToGo == null || via.compareTo(leastToGo) < 0 ? via : leastToGo;
+      }
+    }
+    if (leastToGo == null) {
+      return List.of();
+    }
     PriorityQueue<Partial> queue =
         new PriorityQueue<>(
-            Comparator.comparing(Partial::cost)
+            Comparator.comparing(Partial::atLeast)
                 .thenComparingInt(p -> p.hubs.size())
                 .thenComparing(p -> !p.whole));
-    queue.add(new Partial(new Cost(0, 0, 0), List.of(), false));
+    queue.add(new Partial(Cost.NONE, leastToGo, List.of(), false));
     Map<Integer, List<Partial>> reached = new HashMap<>();
     while (!queue.isEmpty()) {
       Partial partial = queue.remove();
       if (partial.whole) {
         return partial.hubs;
-      }
-      int last = partial.hubs.isEmpty() ? from : partial.hubs.getLast();
-      Status.Channel home = holding(directory, directory.neighbours(to).get(last), stakes);
-      if (last != from && home != null) {
-        Cost cost =
-            partial.cost.plus(!doubts.trustDeposits() || isFunded(home, last, stakes), 0, 0);
-        queue.add(new Partial(cost, partial.hubs, true));
-      }
-      if (partial.hubs.size() == LeaseTerms.MAX_HUBS) {
+      } else if (partial.hubs.size() == LeaseTerms.MAX_HUBS) {
         continue;
       }
+      int last = partial.hubs.isEmpty() ? from : partial.hubs.getLast();
       for (Map.Entry<Integer, Integer> link : directory.hubNeighbours(last).entrySet()) {
         int hub = link.getKey();
-        Profile.Offer offer = hub == from || hub == to ? null : directory.offer(hub);
-        Status.Channel channel = holding(directory, link.getValue(), stakes);
-        if (offer != null
-            && channel != null
-            && lends(offer, stakes, maxRatePpm)
-            && !avoid.test(hub)
+        if (isUsable.test(hub)
+            && directory.offer(hub) instanceof Profile.Offer offer
+            && holding(directory, link.getValue(), stakes) instanceof Status.Channel channel
             && (last != from || mayBeFirst.test(hub))) {
           boolean funded =
               last == from || !doubts.trustDeposits() || isFunded(channel, last, stakes);
@@ -138,8 +171,11 @@ public final class Paths {
           if (!isBeaten(cost, partial.hubs.size() + 1, rivals)) {
             List<Integer> hubs = new ArrayList<>(partial.hubs);
             hubs.add(hub);
-            rivals.add(new Partial(cost, hubs, false));
+            rivals.add(new Partial(cost, cost.plus(leastToGo), hubs, false));
             queue.add(rivals.getLast());
+            if (lastHops.get(hub) instanceof Cost hop) {
+              queue.add(new Partial(cost.plus(hop), cost.plus(hop), hubs, true));
+            }
           }
         }
       }
