@@ -10,6 +10,7 @@ import org.keelrow.node.api.common.MarkAges;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.command.Urgency;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.party.Effects;
 import org.keelrow.protocol.rules.Refusal;
@@ -50,6 +51,13 @@ class CallersTest {
   }
 
   @Test
+  void whatHoldsAReservedPlaceIsNeverRefused() {
+    send(1, Callers.MOST, new Command.Freeze(Hash.ZERO));
+    send(2, Callers.MOST, new Command.Freeze(Hash.ZERO));
+    assertThat(replies).isEmpty();
+  }
+
+  @Test
   void marksLeaveRoomForPaymentsAndThoseForSettlingAlone() {
     Request.Builder request = Request.newBuilder();
     request.getUpdateBuilder().getOperationBuilder().setMark(1);
@@ -74,7 +82,7 @@ class CallersTest {
   }
 
   private void send(int account, int commands, Command command) {
-    int most = Callers.mostFor(command);
+    int most = Callers.mostFor(Urgency.of(command));
     for (int i = 0; i < commands; i++) {
       if (callers.admit(most, replies::add)) {
         callers.begin(account, most, replies::add, tickets::add);

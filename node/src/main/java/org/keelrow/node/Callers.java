@@ -6,8 +6,8 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.command.Urgency;
 import org.keelrow.protocol.party.Effects;
 import org.keelrow.protocol.rules.Refusal;
 
@@ -21,6 +21,9 @@ final class Callers {
 
   private static final int RESERVE = 10_000;
 
+  /** For the node's own commands, which clients cannot keep out. */
+  static final int MOST_OWN = MOST + 2 * RESERVE;
+
   private final Tally tally;
   private final AtomicInteger admitted = new AtomicInteger();
   private final Int2IntOpenHashMap byAccount = new Int2IntOpenHashMap();
@@ -31,15 +34,13 @@ final class Callers {
     this.tally = tally;
   }
 
-  /**
-   * Updates may wait for an end that is off, so they leave room for the commands that end that.
-   * Marks come in floods, so they also leave room for other updates.
-   */
-  static int mostFor(Command command) {
-    if (command.asGiven() instanceof Command.Update update) {
-      return update.ageBy() == Command.Update.AgeBy.NOT_A_MARK ? MOST + RESERVE : MOST;
-    }
-    return MOST + 2 * RESERVE;
+  /** Marks come in floods, so they leave room for the rest. Protective work has its own bound. */
+  static int mostFor(Urgency urgency) {
+    return switch (urgency) {
+      case BULK, MARK -> MOST;
+      case ORDINARY -> MOST + RESERVE;
+      case PROTECTIVE -> Integer.MAX_VALUE;
+    };
   }
 
   /** Counts a new command, or else refuses it and returns false. */

@@ -14,6 +14,7 @@ import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.Network;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.command.Urgency;
 import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.rules.Refused;
@@ -48,11 +49,11 @@ public interface Host {
   /**
    * The same for a client's request. New work waits for room, so it may be overtaken or refused.
    *
-   * @param bulk whether an update is one of many, and gives way to the others
+   * @param urgency a protective one is never refused for room, so the caller must bound those
    * @param callback may be {@link Revocable}
    */
   default void offer(
-      int account, String requestId, Command command, boolean bulk, Consumer<Reply> callback) {
+      int account, String requestId, Command command, Urgency urgency, Consumer<Reply> callback) {
     submit(account, requestId, command, callback);
   }
 

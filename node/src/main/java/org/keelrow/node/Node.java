@@ -51,6 +51,7 @@ import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.command.Urgency;
 import org.keelrow.protocol.crypto.CheckedOnce;
 import org.keelrow.protocol.crypto.Ed25519;
 import org.keelrow.protocol.crypto.Signer;
@@ -506,19 +507,31 @@ public final class Node implements Host, AutoCloseable {
 
   @Override
   public void submit(int account, String requestId, Command command, Consumer<Reply> callback) {
-    submit(account, requestId, command, Shard.Way.IN_ORDER, callback);
+    give(
+        account,
+        command,
+        false,
+        callback,
+        shard -> shard.submit(account, requestId, command, callback));
   }
 
   @Override
   public void offer(
-      int account, String requestId, Command command, boolean bulk, Consumer<Reply> callback) {
-    Shard.Way way =
-        bulk && command.asGiven() instanceof Command.Update ? Shard.Way.BULK : Shard.Way.REQUEST;
-    submit(account, requestId, command, way, callback);
+      int account, String requestId, Command command, Urgency urgency, Consumer<Reply> callback) {
+    give(
+        account,
+        command,
+        urgency == Urgency.PROTECTIVE,
+        callback,
+        shard -> shard.offer(account, requestId, command, urgency, callback));
   }
 
-  private void submit(
-      int account, String requestId, Command command, Shard.Way way, Consumer<Reply> callback) {
+  private void give(
+      int account,
+      Command command,
+      boolean protects,
+      Consumer<Reply> callback,
+      Consumer<Shard> to) {
     tally.commands.increment();
     Shard shard;
     try {
@@ -527,7 +540,8 @@ public final class Node implements Host, AutoCloseable {
       }
       shard = shardOf(account);
       Refusal.OVERLOADED.unless(
-          !saver.isFull() && !shard.isFull(), "the node waits for its keepers or its disk");
+          protects || !(saver.isFull() || shard.isFull()),
+          "the node waits for its keepers or its disk");
       Refusal.OVERLOADED.unless(
           !(command.asGiven() instanceof Command.Open && saver.isOverQuota()),
           "the node is over its quota at its keepers");
@@ -538,7 +552,7 @@ public final class Node implements Host, AutoCloseable {
       callback.accept(Reply.Failed.of(refused));
       return;
     }
-    shard.submit(account, requestId, command, way, callback);
+    to.accept(shard);
     onInput();
   }
 
@@ -677,8 +691,7 @@ public final class Node implements Host, AutoCloseable {
   }
 
   private void submitOwn(int account, String requestId, Command command, Consumer<Reply> callback) {
-    Objects.requireNonNull(hosted.get(account))
-        .submit(account, requestId, command, Shard.Way.IN_ORDER, callback);
+    Objects.requireNonNull(hosted.get(account)).submit(account, requestId, command, callback);
     onInput();
   }
 

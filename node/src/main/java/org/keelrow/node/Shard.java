@@ -7,6 +7,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.keelrow.ledger.client.ViewClock;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Posting;
@@ -14,6 +15,7 @@ import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.chain.Submission;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.command.Urgency;
 import org.keelrow.protocol.engine.CommandQueues;
 import org.keelrow.protocol.engine.Credits;
 import org.keelrow.protocol.engine.Engine;
@@ -33,13 +35,6 @@ final class Shard {
 
   /** Fewer are sealed in less time than another thread takes to wake. */
   private static final int WRITES_TO_HAND_OVER = 24;
-
-  /** How a command reaches its party. */
-  enum Way {
-    IN_ORDER,
-    REQUEST,
-    BULK
-  }
 
   /** Where effects go. */
   record Outlets(
@@ -93,23 +88,31 @@ final class Shard {
     this.seat = crew.seat(this::turn, this::isLight);
   }
 
-  void submit(int account, String requestId, Command command, Way way, Consumer<Reply> callback) {
-    int most = Callers.mostFor(command);
+  /** A command of the node's own, which its party takes in order. */
+  void submit(int account, String requestId, Command command, Consumer<Reply> callback) {
+    add(
+        fromClients,
+        account,
+        Callers.MOST_OWN,
+        callback,
+        ticket -> engine.onCommand(account, ticket, requestId, command));
+  }
+
+  /** A client's request. */
+  void offer(
+      int account, String requestId, Command command, Urgency urgency, Consumer<Reply> callback) {
+    add(
+        urgency == Urgency.BULK ? bulkFromClients : fromClients,
+        account,
+        Callers.mostFor(urgency),
+        callback,
+        ticket -> engine.onRequest(account, ticket, requestId, command, urgency));
+  }
+
+  private void add(
+      Queue<Runnable> queue, int account, int most, Consumer<Reply> callback, LongConsumer start) {
     if (callers.admit(most, callback)) {
-      (way == Way.BULK ? bulkFromClients : fromClients)
-          .add(
-              () ->
-                  callers.begin(
-                      account,
-                      most,
-                      callback,
-                      ticket -> {
-                        switch (way) {
-                          case IN_ORDER -> engine.onCommand(account, ticket, requestId, command);
-                          case REQUEST -> engine.onRequest(account, ticket, requestId, command);
-                          case BULK -> engine.onBulkUpdate(account, ticket, requestId, command);
-                        }
-                      }));
+      queue.add(() -> callers.begin(account, most, callback, start));
       seat.ready();
     }
   }

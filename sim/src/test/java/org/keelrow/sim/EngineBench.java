@@ -29,6 +29,7 @@ import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Route;
+import org.keelrow.protocol.command.Urgency;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.LeaseTerms;
@@ -199,7 +200,7 @@ final class EngineBench {
     book.add(
         new Contract(
             open.terms(first, "open-" + number).address(), first, second, hubs.contains(0)));
-    nodeOf(first).engine.onRequest(first, ticket(), "open-" + number, open);
+    nodeOf(first).engine.onRequest(first, ticket(), "open-" + number, open, Urgency.ORDINARY);
   }
 
   private void mark(int number) {

@@ -17,6 +17,7 @@ import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.command.Urgency;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.message.Message;
 import org.keelrow.protocol.party.Allowances;
@@ -219,12 +220,18 @@ final class Host {
   }
 
   void command(long ticket, String requestId, Command command) {
-    each(process -> process.give(engine -> engine.onRequest(account, ticket, requestId, command)));
+    each(
+        process ->
+            process.give(
+                engine ->
+                    engine.onRequest(account, ticket, requestId, command, Urgency.of(command))));
   }
 
   void bulkUpdate(long ticket, String requestId, Command.Update update) {
     each(
-        process -> process.give(engine -> engine.onBulkUpdate(account, ticket, requestId, update)));
+        process ->
+            process.give(
+                engine -> engine.onRequest(account, ticket, requestId, update, Urgency.BULK)));
   }
 
   boolean isRetired() {

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +38,7 @@ class ProposalsTest {
 
   private final Scene scene = new Scene(1);
   private final World world = scene.world;
+  private final BiConsumer<Long, Reply> scripted = world.host(ALICE).onReply;
   private final List<Reply> replies = new ArrayList<>();
   private final Set<String> ended = new HashSet<>();
   private long tickets = 1000;
@@ -248,6 +250,29 @@ class ProposalsTest {
     byte[] counts = Records.prefix(ALICE, Records.Kind.TOKEN_USE);
     assertThat(Records.page(world.host(ALICE).keepers.disk, counts, counts, 1000))
         .hasSizeLessThan(DAY);
+  }
+
+  @Test
+  void aCallHasAPlaceForItsHigherLimitWhileAllOthersAreTaken() {
+    world.host(ALICE).onReply = scripted;
+    PortfolioScene p = new PortfolioScene(scene, PortfolioScene.DAY);
+    p.trade(30, PortfolioScene.PRICE);
+    scene.done(scene.clients.ask(ALICE, new Command.SetLimit(p.address, 1)));
+    world.host(ALICE).onReply = (_, reply) -> replies.add(reply);
+    for (int i = 0; i < 48; i++) {
+      assertThat(pay("clerk " + i / 16, "wire " + i, ALONE + 1)).isInstanceOf(Reply.Pending.class);
+    }
+    var higher = new Command.SetLimit(p.address, PortfolioScene.AMPLE);
+    assertRefused(run("clerk 0", "early", higher, 1), Refusal.OVERLOADED);
+
+    p.curve(PortfolioScene.PRICE * 85 / 100);
+    assertThat(run("clerk 0", "limit", higher, 1)).isInstanceOf(Reply.Pending.class);
+    assertRefused(run("clerk 0", "another", higher, 1), Refusal.OVERLOADED);
+    long request = Requests.idOf(ALICE, "limit");
+    decide(
+        waiting().stream().filter(one -> one.request() == request).findAny().orElseThrow(), true);
+    assertThat(run("clerk 0", "limit", higher, 1)).isInstanceOf(Reply.Done.class);
+    assertThat(world.runUntil(Scene.WINDOW, () -> p.paidTo(BOB) > 0)).isTrue();
   }
 
   private Hash open() {

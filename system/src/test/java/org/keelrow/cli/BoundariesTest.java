@@ -32,6 +32,8 @@ import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
 import org.keelrow.net.ProcessConfig;
 import org.keelrow.node.Node;
+import org.keelrow.node.api.access.ReservedPlace;
+import org.keelrow.protocol.command.Urgency;
 import org.keelrow.protocol.doc.Interest;
 import org.keelrow.protocol.ledger.Totals;
 
@@ -114,6 +116,33 @@ class BoundariesTest {
         .onlyHaveDependentClassesThat()
         .resideInAnyPackage(
             "org.keelrow.node", "org.keelrow.node.store", "org.keelrow.node.history")
+        .check(PRODUCT);
+  }
+
+  /**
+   * A new limit on commands belongs in one of the gates, which all go by {@link Urgency}. The
+   * others refuse reads or the node's own chores, or only pass the code on.
+   */
+  @Test
+  void onlyTheGatesRefuseACommandForRoom() {
+    String gates = "Try|Audit|Node|Callers|Admission";
+    String others =
+        "Share|ReportRoom|Statement|DefendedRecords|Notes|Blotters|Packer|MissedPostings|Commands|Refusals|HttpErrors";
+    noClasses()
+        .that()
+        .resideInAnyPackage("org.keelrow.node..", "org.keelrow.protocol.engine..")
+        .and()
+        .haveNameNotMatching(".*\\.(%s|%s)(\\$.*)?".formatted(gates, others))
+        .should()
+        .accessTargetWhere(target(name("OVERLOADED").or(name("untaken"))))
+        .check(PRODUCT);
+    classes()
+        .that()
+        .resideInAnyPackage("org.keelrow.node..", "org.keelrow.protocol.engine..")
+        .and()
+        .haveNameMatching(".*\\.(%s)".formatted(gates))
+        .should()
+        .dependOnClassesThat(belongToAnyOf(Urgency.class, ReservedPlace.class))
         .check(PRODUCT);
   }
 

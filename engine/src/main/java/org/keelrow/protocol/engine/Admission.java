@@ -12,12 +12,16 @@ import java.util.Queue;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.command.Urgency;
 import org.keelrow.protocol.rules.Refusal;
 
 /**
  * Holds an engine's new work until it can be done: until this node has room, and the other end has
  * granted credit. A command costs nothing while it waits here, and one that is refused here has
  * never reached its party. Parties take turns, and so do the flows of each.
+ *
+ * <p>Protective work waits in order with the rest, and is never refused. While margin steps need
+ * the node, marks are refused and bulk updates wait.
  */
 final class Admission {
   private static final long RETRY_MS = 1000;
@@ -25,14 +29,22 @@ final class Admission {
   private static final Reply REFUSED =
       Reply.Failed.untaken("this node, the other end or a hub has more than it can do", RETRY_MS);
 
+  private static final Reply DISPLACED =
+      Reply.Failed.untaken("margin steps need all that this node can do", RETRY_MS);
+
   static final Reply REVOKED =
       new Reply.Failed(
           Refusal.NOT_READY, "the token ended, or its limits were lowered, while this try waited");
+
+  /** A try of a client's command. */
+  record Request(long ticket, String id, Command command, Urgency urgency) {}
 
   /** The engine. */
   interface Owner {
     /** Whether this node can take one more command now. */
     boolean hasRoom();
+
+    boolean displacesMarks();
 
     boolean isRevoked(long ticket);
 
@@ -80,14 +92,16 @@ final class Admission {
     nanos = now;
   }
 
-  void add(
-      Client client, Flow.Kind kind, int peer, long ticket, String requestId, Command command) {
-    Flow flow = flowOf(client, kind, peer, command);
-    if (flow.refuses(1, nanos)) {
-      owner.refuse(client.account, ticket, REFUSED);
+  void add(Client client, Flow.Kind kind, int peer, Request request) {
+    Flow flow = flowOf(client, kind, peer, request.command());
+    if (isDisplaced(request)) {
+      owner.refuse(client.account, request.ticket(), DISPLACED);
+      return;
+    } else if (request.urgency() != Urgency.PROTECTIVE && flow.refuses(1, nanos)) {
+      owner.refuse(client.account, request.ticket(), REFUSED);
       return;
     }
-    flow.add(new Flow.Order(ticket, requestId, command, peer, nanos, height));
+    flow.add(new Flow.Order(request, peer, nanos, height));
     if (flow.length() == 1) {
       flow.movedAt = height;
       offer(flow);
@@ -155,11 +169,12 @@ final class Admission {
     active.removeIf(client -> client.byNode.isEmpty());
     lanes.values().removeIf(lane -> lane.usedAt < height && !lane.pressure.isOverloaded(nanos));
     boolean refusing =
-        lanes.entrySet().stream()
-            .anyMatch(
-                each ->
-                    each.getKey().kind() != Flow.Kind.BULK
-                        && each.getValue().pressure.isOverloaded(nanos));
+        owner.displacesMarks()
+            || lanes.entrySet().stream()
+                .anyMatch(
+                    each ->
+                        each.getKey().kind() != Flow.Kind.BULK
+                            && each.getValue().pressure.isOverloaded(nanos));
     return queues.and(new CommandQueues(0, 0, refusing));
   }
 
@@ -205,6 +220,12 @@ final class Admission {
     if (owner.isRevoked(order.ticket())) {
       refuseFirst(flow, REVOKED);
       return true;
+    } else if (isDisplaced(order.request())) {
+      refuseFirst(flow, DISPLACED);
+      return true;
+    } else if (order.request().urgency() == Urgency.BULK && owner.displacesMarks()) {
+      flow.movedAt = height;
+      return false;
     }
     long stalledBy = height - params.window() / 3;
     long latest = Long.MAX_VALUE;
@@ -225,17 +246,27 @@ final class Admission {
     if (mayBegin) {
       flow.underWay++;
       flow.removeFirst();
-      Command command = new Waited(params, order.arrivedAt(), height).applyTo(order.command());
-      owner.begin(client.account, order.ticket(), order.requestId(), command);
+      Request request = order.request();
+      Command command = new Waited(params, order.arrivedAt(), height).applyTo(request.command());
+      owner.begin(client.account, request.ticket(), request.id(), command);
     }
     return mayBegin;
   }
 
-  /** The oldest go. The first keeps the flow's place in the line for credit, so it goes last. */
+  private boolean isDisplaced(Request request) {
+    return request.urgency() == Urgency.MARK && owner.displacesMarks();
+  }
+
+  /**
+   * The oldest go, as far as a protective one. The first keeps the flow's place in the line for
+   * credit, so it goes last.
+   */
   private void shorten(Flow flow) {
     while (flow.refuses(0, nanos)) {
-      if (flow.length() > 1) {
-        owner.refuse(flow.client.account, flow.removeSecond().ticket(), REFUSED);
+      if (flow.length() > 1 && flow.removeSecond() instanceof Flow.Order second) {
+        owner.refuse(flow.client.account, second.ticket(), REFUSED);
+      } else if (flow.first().protects()) {
+        return;
       } else {
         refuseFirst(flow, REFUSED);
       }

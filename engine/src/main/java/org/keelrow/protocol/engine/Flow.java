@@ -2,7 +2,8 @@ package org.keelrow.protocol.engine;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
-import org.keelrow.protocol.command.Command;
+import org.jspecify.annotations.Nullable;
+import org.keelrow.protocol.command.Urgency;
 
 /** One party's commands of one kind for one other node. They begin in the order that they came. */
 final class Flow {
@@ -25,13 +26,15 @@ final class Flow {
   /** What commands must have in common to wait for each other. */
   record Key(Kind kind, Object peer, Object path) {}
 
-  record Order(
-      long ticket,
-      String requestId,
-      Command command,
-      int peer,
-      long arrivedNanos,
-      long arrivedAt) {}
+  record Order(Admission.Request request, int peer, long arrivedNanos, long arrivedAt) {
+    long ticket() {
+      return request.ticket();
+    }
+
+    boolean protects() {
+      return request.urgency() == Urgency.PROTECTIVE;
+    }
+  }
 
   final Key key;
   final Admission.Client client;
@@ -80,11 +83,14 @@ final class Flow {
     return first;
   }
 
-  Order removeSecond() {
+  /** Null if it may not be refused. */
+  @Nullable Order removeSecond() {
     Order first = waiting.remove();
-    Order second = waiting.remove();
+    Order second = waiting.element().protects() ? null : waiting.remove();
     waiting.addFirst(first);
-    lane.onRemoved(waiting.size());
+    if (second != null) {
+      lane.onRemoved(waiting.size());
+    }
     return second;
   }
 

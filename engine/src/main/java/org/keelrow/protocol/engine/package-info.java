@@ -30,7 +30,9 @@
  * <p>A node refuses the excess once its parties' queues for one other node have together grown in
  * five separate seconds and hold ten seconds of work. A party with no more than an equal share of
  * that is not refused. The queue then holds two seconds of work until nothing has been refused for
- * 3 s. A command's wait counts against its ask's lifetime.
+ * 3 s. A command's wait counts against its ask's lifetime. A protective command waits in order with
+ * the rest, and is never refused. While margin steps are too slow for their calls, {@link
+ * org.keelrow.protocol.engine.Displacement} refuses marks.
  */
 @NullMarked
 package org.keelrow.protocol.engine;

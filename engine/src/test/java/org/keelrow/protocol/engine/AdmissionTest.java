@@ -18,6 +18,7 @@ import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.command.TokenLimit;
+import org.keelrow.protocol.command.Urgency;
 import org.keelrow.protocol.crypto.Ed25519;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.message.CreditMessage;
@@ -46,6 +47,7 @@ class AdmissionTest {
   private long millis;
   private long tickets;
   private long revokedUpTo;
+  private boolean displacing;
 
   @Test
   void aBurstOfAMinutesWorkIsDoneInOrderAndNotRefused() {
@@ -149,7 +151,7 @@ class AdmissionTest {
     capacity = 1;
     room = Integer.MAX_VALUE;
     for (int i = 0; i < 1000; i++) {
-      admission.add(client(10 + i), Flow.Kind.CHANGE, 3, ++tickets, "", MARK);
+      admission.add(client(10 + i), Flow.Kind.CHANGE, 3, request(MARK));
     }
     for (int second = 0; second < 101; second++) {
       run(1, () -> 0);
@@ -163,7 +165,7 @@ class AdmissionTest {
     capacity = 0;
     room = Integer.MAX_VALUE;
     for (int i = 0; i < 1000; i++) {
-      admission.add(client(10 + i), Flow.Kind.CHANGE, 3, ++tickets, "", MARK);
+      admission.add(client(10 + i), Flow.Kind.CHANGE, 3, request(MARK));
     }
     run(22, () -> 0);
     assertThat(underWay).hasSize(1000);
@@ -187,7 +189,7 @@ class AdmissionTest {
             new Command.Update(Hash.ZERO, Blob.EMPTY, 0, scope),
             new Command.Settle(Hash.ZERO, 0L, scope),
             new Command.Reroute(Hash.ZERO, Route.ANY, scope))) {
-      admission.add(busy, Flow.Kind.LOCAL, 0, ++tickets, "", ask);
+      admission.add(busy, Flow.Kind.LOCAL, 0, request(ask));
     }
     run(11, () -> 0);
     // They were taken in block 4.
@@ -201,7 +203,7 @@ class AdmissionTest {
   void anAskThatHasWaitedOutItsLifetimeCannotBeSigned() {
     add(busy, 100 * CAPACITY);
     var settle = new Command.Settle(Hash.ZERO, 0L, new Ask.Scope(0, PARAMS.blockMs()));
-    admission.add(busy, Flow.Kind.LOCAL, 0, ++tickets, "", new Command.Limited(settle, LIMIT));
+    admission.add(busy, Flow.Kind.LOCAL, 0, request(new Command.Limited(settle, LIMIT)));
     run(11, () -> 0);
     assertThat(done.getLast().command).isInstanceOf(Command.Limited.class);
     assertThat(scopeOf(done.getLast().command).until()).isEqualTo(1);
@@ -211,7 +213,7 @@ class AdmissionTest {
   void aWaitChangesNothingElseOfAnOpen() {
     add(busy, 100 * CAPACITY);
     var open = new Command.Open(3, "rules", Blob.EMPTY, "T-1", Route.ANY, Ask.Scope.USUAL, true, 7);
-    admission.add(busy, Flow.Kind.LOCAL, 0, ++tickets, "", open);
+    admission.add(busy, Flow.Kind.LOCAL, 0, request(open));
     run(11, () -> 0);
     assertThat(done.getLast().command)
         .usingRecursiveComparison()
@@ -222,7 +224,7 @@ class AdmissionTest {
   @Test
   void whatStillWaitsWhenItsTokenIsRevokedIsRefused() {
     for (int i = 0; i < 200; i++) {
-      admission.add(busy, Flow.Kind.CHANGE, 3, ++tickets, "", MARK);
+      admission.add(busy, Flow.Kind.CHANGE, 3, request(MARK));
     }
     capacity = 0;
     run(1, () -> 0);
@@ -241,13 +243,57 @@ class AdmissionTest {
     };
   }
 
+  @Test
+  void aFloodOfMarksHasNoProtectiveCommandRefusedNorOvertaken() {
+    List<Long> protective = new ArrayList<>();
+    run(
+        30,
+        () -> {
+          admission.add(busy, Flow.Kind.LOCAL, 0, request(MARK, Urgency.PROTECTIVE));
+          protective.add(tickets);
+          return 5 * CAPACITY;
+        });
+    run(20, () -> 0);
+
+    assertThat(refused).hasSizeGreaterThan(500 * CAPACITY).doesNotContainAnyElementsOf(protective);
+    assertThat(done.stream().map(Begun::ticket).toList()).isSorted().containsAll(protective);
+  }
+
+  @Test
+  void whileStepsNeedTheNodeMarksAreRefusedAndBulkUpdatesWait() {
+    room = 0;
+    add(busy, 1);
+    room = CAPACITY;
+    displacing = true;
+    add(busy, 1);
+    admission.add(busy, Flow.Kind.LOCAL, 0, request(MARK, Urgency.ORDINARY));
+    admission.add(busy, Flow.Kind.BULK, 3, request(MARK, Urgency.BULK));
+    run(60, () -> 0);
+    assertThat(refused).containsExactlyInAnyOrder(1L, 2L);
+    assertThat(done).extracting(Begun::ticket).containsExactly(3L);
+    assertThat(queues.refusing()).isTrue();
+
+    displacing = false;
+    add(busy, 1);
+    run(3, () -> 0);
+    assertThat(done).extracting(Begun::ticket).containsExactlyInAnyOrder(3L, 4L, 5L);
+  }
+
+  private Admission.Request request(Command command) {
+    return request(command, Urgency.of(command));
+  }
+
+  private Admission.Request request(Command command, Urgency urgency) {
+    return new Admission.Request(++tickets, "", command, urgency);
+  }
+
   private Admission.Client client(int account) {
     return new Admission.Client(account, credits.open(account, new Woken()));
   }
 
   private void add(Admission.Client client, int count) {
     for (int i = 0; i < count; i++) {
-      admission.add(client, Flow.Kind.LOCAL, 0, ++tickets, "", MARK);
+      admission.add(client, Flow.Kind.LOCAL, 0, request(MARK));
     }
   }
 
@@ -289,6 +335,11 @@ class AdmissionTest {
     @Override
     public boolean hasRoom() {
       return underWay.size() < room;
+    }
+
+    @Override
+    public boolean displacesMarks() {
+      return displacing;
     }
 
     @Override

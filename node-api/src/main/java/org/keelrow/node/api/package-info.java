@@ -26,8 +26,8 @@
  *       of work: what is done in two seconds. Bulk updates are exempt. Beyond that: {@code
  *       OVERLOADED}, with {@code retry_after_ms}.
  *   <li>Commands with no outcome: a quarter of the heap, 200,000 a shard and 100,000 a party.
- *       Updates that cannot be marks get a twentieth more places, and other commands a tenth. Marks
- *       get two thirds of a token's share. Beyond that: {@code OVERLOADED}.
+ *       Commands that cannot be marks get a twentieth more places, and the node's own a tenth.
+ *       Marks get two thirds of a token's share. Beyond that: {@code OVERLOADED}.
  *   <li>Updates that wait for the other end of a contract: 10,000, or for a mark two if none has
  *       gone through for a window. Beyond that: {@code OVERLOADED}.
  *   <li>Mail and replies that wait for a save that has taken 5 s: 8 MB a shard. Beyond that: {@code
@@ -59,6 +59,9 @@
  *       OVERLOADED}, or {@code INVALID} for a longer one.
  *   <li>Tokens: 100,000. Beyond that: {@code INVALID}.
  * </ul>
+ *
+ * <p>A command that holds its {@link org.keelrow.node.api.access.ReservedPlace} passes the bounds
+ * on commands, and may fill the unsaved audit trail to 4 MiB.
  *
  * <p>A token's share is 12 MiB at least for what is in transit, and 24 MiB for commands with no
  * outcome. It has one query at a time for each 192 MB of heap, and two at least. A call counts for

@@ -42,6 +42,7 @@ import org.keelrow.node.api.access.Share;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.command.Urgency;
 import org.keelrow.protocol.crypto.Hash;
 
 /** A token that goes past its share of a 384 MB heap is refused, and the others go on. */
@@ -233,11 +234,12 @@ class SharesTest extends ScriptedApiTestBase {
     Share busy = whole.part(0);
     busy.commands.add(1 << 20);
     whole.commands.add(32 << 20);
-    assertThat(busy.commands.hasRoomFor(true)).isFalse();
-    assertThat(busy.commands.hasRoomFor(false)).isTrue();
+    assertThat(busy.commands.hasRoomFor(Urgency.MARK)).isFalse();
+    assertThat(busy.commands.hasRoomFor(Urgency.ORDINARY)).isTrue();
     whole.commands.add(32 << 20);
-    assertThat(busy.commands.hasRoomFor(false)).isFalse();
-    assertThat(whole.part(0).commands.hasRoomFor(false)).isTrue();
+    assertThat(busy.commands.hasRoomFor(Urgency.ORDINARY)).isFalse();
+    assertThat(busy.commands.hasRoomFor(Urgency.PROTECTIVE)).isTrue();
+    assertThat(whole.part(0).commands.hasRoomFor(Urgency.ORDINARY)).isTrue();
   }
 
   @Test

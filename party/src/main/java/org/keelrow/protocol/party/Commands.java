@@ -16,6 +16,7 @@ import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Proposal;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.TokenLimit;
+import org.keelrow.protocol.command.Urgency;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.party.account.Account;
 import org.keelrow.protocol.party.core.MachineContext;
@@ -73,7 +74,12 @@ final class Commands {
     return switch (command) {
       case Command.Asked(Command given, Asker asker) ->
           c.policy().guard() instanceof Policy.Guard guard
-              ? c.proposals.run(id, asker, guard, () -> start(id, requestId, given, null))
+              ? c.proposals.run(
+                  id,
+                  asker,
+                  guard,
+                  () -> placeOf(given, asker),
+                  () -> start(id, requestId, given, null))
               : start(id, requestId, given, null);
       case Command.Countersign decision ->
           c.requests.atOnce(id, decision, () -> c.proposals.countersign(decision));
@@ -123,6 +129,15 @@ final class Commands {
       case Command.Unpack packed -> new PackedDrops(c, machines).putBack(packed);
       case Command.Summarise _ -> throw new IllegalArgumentException("a summary does not queue");
     };
+  }
+
+  /** While a portfolio is called, each token has one for each kind of word that may meet that. */
+  private @Nullable Object placeOf(Command command, Asker asker) {
+    return Urgency.of(command) == Urgency.PROTECTIVE
+            && command.asGiven() instanceof Command.OnContract on
+            && machines.contracts.isCalled(on.contract())
+        ? List.of(asker.token(), on.contract(), on.getClass())
+        : null;
   }
 
   /** Whether a try of this would start nothing, since its request has ended or is under way. */

@@ -5,6 +5,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -46,7 +47,7 @@ public final class Audit implements AutoCloseable {
   private static final long DAY_MS = Duration.ofDays(1).toMillis();
   private static final long MOST_BYTES_A_DAY = 64 << 20;
   private static final long BYTES_A_DAY_OVER_QUOTA = 1 << 20;
-  private static final int LARGE_BYTES = 8 << 10;
+  private static final int RESERVED_A_DAY = 32;
   private static final int REMEMBERED = 10_000;
   private static final String UNSAVED = "audit_unsaved";
 
@@ -78,6 +79,7 @@ public final class Audit implements AutoCloseable {
   private final Problems problems;
   private final Map<Actor, Counts> counts = new ConcurrentHashMap<>();
   private final Map<String, AtomicLong> bytesToday = new ConcurrentHashMap<>();
+  private final Map<List<Object>, Integer> reservedToday = new ConcurrentHashMap<>();
 
   /** Whether each recent command has ended. A client repeats a pending one many times. */
   private final Map<Identity, Boolean> recent =
@@ -139,13 +141,19 @@ public final class Audit implements AutoCloseable {
     }
   }
 
-  /** The same for a command. Over its quota, a node keeps what room is left for settling. */
-  public void requireRoom(Caller caller, Request request) {
+  /** The same for a command. Over its quota, a node keeps what room is left to protect money. */
+  public void requireRoom(Caller caller, @Nullable ReservedPlace place) {
     requireRoom(caller);
-    if (bytesOf(caller.token().getId()).get() > BYTES_A_DAY_OVER_QUOTA
-        && (request.getSerializedSize() > LARGE_BYTES || !isNeededToLeave(request))) {
+    if (place == null && bytesOf(caller.token().getId()).get() > BYTES_A_DAY_OVER_QUOTA) {
       requireQuota();
     }
+  }
+
+  /** For a command that has found no room: uses one of its place's entries, if any is left. */
+  public boolean takeReserved(Caller caller, ReservedPlace place) {
+    return !log.isFarBehind()
+        && reservedToday.merge(List.of(caller.token().getId(), place), 1, Integer::sum)
+            <= RESERVED_A_DAY;
   }
 
   /** For what adds records, and can wait. */
@@ -153,27 +161,6 @@ public final class Audit implements AutoCloseable {
     if (host.isOverQuota()) {
       throw new ApiError(ErrorCode.OVERLOADED, "the node is over its quota at its keepers");
     }
-  }
-
-  private static boolean isNeededToLeave(Request request) {
-    return switch (request.getCommandCase()) {
-      case ACCEPT_RATE, REROUTE, SET_LIMIT, DEPOSIT, SET_POLICY, PUBLISH ->
-          true; // To last until then.
-      case SETTLE,
-          DECIDE,
-          WITHDRAW_ASK,
-          COUNTERSIGN,
-          FREEZE,
-          HAND_OFF,
-          DECLINE_RENEWAL,
-          WITHDRAW,
-          CLOSE_CHANNEL,
-          TRANSFER,
-          REDEEM,
-          SIGN_ORDER ->
-          true;
-      default -> false;
-    };
   }
 
   public AuditEntry.Builder entryFor(Caller caller, int account, Request request) {
@@ -392,6 +379,7 @@ public final class Audit implements AutoCloseable {
       if (day != System.currentTimeMillis() / DAY_MS) {
         day = System.currentTimeMillis() / DAY_MS;
         bytesToday.clear();
+        reservedToday.clear();
       }
       Uninterruptibles.sleepUninterruptibly(SYNC_GAP.minusNanos(System.nanoTime() - began));
     }

@@ -41,6 +41,11 @@ final class AuditLog {
     return unsavedBytes > MOST_UNSAVED_BYTES / 4;
   }
 
+  /** Whether even reserved entries must leave the rest to the operator. */
+  synchronized boolean isFarBehind() {
+    return unsavedBytes > MOST_UNSAVED_BYTES / 2;
+  }
+
   /** Returns how many entries were lost since it was last asked. */
   synchronized long takeDropped() {
     long lost = dropped;

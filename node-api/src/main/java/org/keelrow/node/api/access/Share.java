@@ -1,5 +1,7 @@
 package org.keelrow.node.api.access;
 
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -7,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.node.api.common.ApiError;
 import org.keelrow.node.api.common.QueryThreads;
+import org.keelrow.protocol.command.Urgency;
 
 /**
  * What one token, or all issued tokens together, may take of a node. The operator's token has a
@@ -27,6 +30,9 @@ public final class Share {
 
   /** Commands that their parties have not answered, whether or not a client still waits. */
   public final Bytes commands;
+
+  /** Those that its commands hold. */
+  public final Set<ReservedPlace> places = ConcurrentHashMap.newKeySet();
 
   private final Semaphore turns;
   private final @Nullable Share whole;
@@ -98,12 +104,15 @@ public final class Share {
     /**
      * For a command. Marks leave a third to the rest, also in the whole. A token with next to
      * nothing under way is not shut out by what others have.
+     *
+     * @param urgency protective only for one that holds its {@link ReservedPlace}
      */
-    public boolean hasRoomFor(boolean mark) {
-      if (used.get() < OWN_BYTES) {
+    public boolean hasRoomFor(Urgency urgency) {
+      if (urgency == Urgency.PROTECTIVE || used.get() < OWN_BYTES) {
         return true;
       }
-      return !isUsedUp() && !(mark && (isNearlyUsed() || (whole != null && whole.isNearlyUsed())));
+      boolean isShort = isNearlyUsed() || (whole != null && whole.isNearlyUsed());
+      return !isUsedUp() && !(urgency.isAMark() && isShort);
     }
 
     public boolean isUsedUp() {

@@ -27,6 +27,7 @@ import org.keelrow.node.api.access.Access;
 import org.keelrow.node.api.access.Askers;
 import org.keelrow.node.api.access.Audit;
 import org.keelrow.node.api.access.Caller;
+import org.keelrow.node.api.access.ReservedPlace;
 import org.keelrow.node.api.access.Share;
 import org.keelrow.node.api.access.Tokens;
 import org.keelrow.node.api.access.TradingLimits;
@@ -46,6 +47,7 @@ import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Summary;
+import org.keelrow.protocol.command.Urgency;
 import org.keelrow.protocol.doc.ContractTerms;
 import org.keelrow.protocol.doc.ContractVersion;
 import org.keelrow.protocol.doc.Side;
@@ -82,6 +84,7 @@ public final class Commands {
    *
    * @param id the contract that an open will make, or that its first try made; otherwise empty
    * @param entry what its entries in the audit trail share; null if it is only counted there
+   * @param place null unless it protects money
    * @param early whether it came before the node served, and so before its records could revoke the
    *     token
    * @param flawed whether it is refused for what another try under its id need not share
@@ -93,11 +96,22 @@ public final class Commands {
       Command command,
       String id,
       @Nullable AuditEntry entry,
+      @Nullable ReservedPlace place,
       boolean early,
       boolean flawed,
       Waits.Wait waited) {
     public boolean isBulk() {
       return request.getBulk() && command instanceof Command.Update;
+    }
+
+    /** Whatever it says of itself, it is protective only while it holds its place. */
+    Urgency urgency(boolean holdsItsPlace) {
+      if (isBulk()) {
+        return Urgency.BULK;
+      } else if (holdsItsPlace) {
+        return Urgency.PROTECTIVE;
+      }
+      return Urgency.of(command).isAMark() ? Urgency.MARK : Urgency.ORDINARY;
     }
 
     public long waitMs() {
@@ -175,7 +189,7 @@ public final class Commands {
   }
 
   /** Gives the one try that is under way to its party. */
-  void give(Accepted accepted, Consumer<Reply> callback) {
+  void give(Accepted accepted, Urgency urgency, Consumer<Reply> callback) {
     Consumer<Reply> noted =
         reply -> {
           try {
@@ -188,23 +202,23 @@ public final class Commands {
           }
         };
     try {
-      give(accepted, asks.onSent(accepted), noted);
+      give(accepted, asks.onSent(accepted), urgency, noted);
     } catch (RuntimeException failure) {
       // With no reply, every repeat would wait for this try for good.
       noted.accept(new Reply.Failed(Refusal.NOT_READY, ApiError.of(failure).detail()));
     }
   }
 
-  private void give(Accepted accepted, Command command, Consumer<Reply> callback) {
+  private void give(Accepted accepted, Command command, Urgency urgency, Consumer<Reply> callback) {
     Request request = accepted.request();
     if (command instanceof Command.Countersign) {
       countersigning.submit(
-          accepted, (decision, reply) -> offer(accepted, decision, reply), callback);
+          accepted, (decision, reply) -> offer(accepted, decision, urgency, reply), callback);
       return;
     }
     if (command instanceof Command.WithdrawAsk(var contract, long ask, var reason, _)) {
       var waiting = asks.on(accepted.account(), contract);
-      offer(accepted, new Command.WithdrawAsk(contract, ask, reason, waiting), callback);
+      offer(accepted, new Command.WithdrawAsk(contract, ask, reason, waiting), urgency, callback);
       return;
     }
     if (command instanceof Command.Update mark && MarkAges.isNeededFor(request)) {
@@ -213,7 +227,7 @@ public final class Commands {
               accepted.account(),
               request.getRequestId(),
               mark,
-              request.getBulk(),
+              urgency,
               aged -> askers.of(accepted.caller(), request, aged),
               whileAllowed(accepted, callback));
       return;
@@ -227,11 +241,12 @@ public final class Commands {
                       offer(
                           accepted,
                           new Command.ToIssuer(item, refused == null ? null : objection(refused)),
+                          urgency,
                           callback));
       return;
     }
     if (!(command instanceof Command.Summarise)) {
-      offer(accepted, command, callback);
+      offer(accepted, command, urgency, callback);
       return;
     }
     Change change = new Change(accepted.account(), request.getCommandCase());
@@ -258,7 +273,8 @@ public final class Commands {
         });
   }
 
-  private void offer(Accepted accepted, Command command, Consumer<Reply> callback) {
+  private void offer(
+      Accepted accepted, Command command, Urgency urgency, Consumer<Reply> callback) {
     Request request = accepted.request();
     Caller caller = accepted.caller();
     Revocable reply = whileAllowed(accepted, callback); // Before the token's limits are read.
@@ -272,7 +288,7 @@ public final class Commands {
             limited && command instanceof Command.Once once
                 ? new Command.Limited(once, TradingLimits.of(host, caller))
                 : command),
-        request.getBulk(),
+        urgency,
         reply);
   }
 

@@ -9,6 +9,7 @@ import org.keelrow.node.Host;
 import org.keelrow.node.api.access.Access;
 import org.keelrow.node.api.access.Audit;
 import org.keelrow.node.api.access.Caller;
+import org.keelrow.node.api.access.ReservedPlace;
 import org.keelrow.node.api.commands.Commands.Accepted;
 import org.keelrow.node.api.common.ApiError;
 import org.keelrow.node.api.common.ContractNames;
@@ -85,7 +86,8 @@ final class RequestChecks {
             account,
             refusal,
             "",
-            entryFor(caller, account, sent, refusal, ""),
+            entryFor(caller, account, sent, refusal, null, ""),
+            null,
             early,
             true,
             new Waits.Wait());
@@ -100,17 +102,25 @@ final class RequestChecks {
     if (command instanceof Command.Open open
         && request.getOpen().getTerms().hasForward()
         && !early) {
-      command =
-          EarlierOpens.asTaken(new Views(account, host.network(), host.store()), requestId, open);
+      command = EarlierOpens.asTaken(savedOf(account), requestId, open);
     }
     String id =
         command instanceof Command.Open open
             ? open.terms(account, requestId).address().toString()
             : "";
+    ReservedPlace place =
+        early
+            ? null
+            : ReservedPlace.of(account, command, request.getSerializedSize(), savedOf(account));
     // An early open is refused, and without the records its contract is not known.
-    AuditEntry entry = entryFor(caller, account, request, command, early ? "" : id);
+    AuditEntry entry = entryFor(caller, account, request, command, place, early ? "" : id);
     return new Accepted(
-        caller, request, account, command, id, entry, early, false, new Waits.Wait());
+        caller, request, account, command, id, entry, place, early, false, new Waits.Wait());
+  }
+
+  /** Its reads wait for nothing but the disk. */
+  private Views savedOf(int account) {
+    return new Views(account, host.network(), host.store());
   }
 
   private @Nullable ApiError flawIn(Request request, int account, boolean needsAMeaning) {
@@ -144,7 +154,12 @@ final class RequestChecks {
 
   /** Null if the trail only counts it. A full trail stops what is new, and no repeat. */
   private @Nullable AuditEntry entryFor(
-      Caller caller, int account, Request request, Command command, String opens) {
+      Caller caller,
+      int account,
+      Request request,
+      Command command,
+      @Nullable ReservedPlace place,
+      String opens) {
     if (Audit.isCounted(request)) {
       audit.count(caller, account, request);
       return null;
@@ -157,15 +172,16 @@ final class RequestChecks {
             .setContract(command instanceof Command.OnContract on ? "" + on.contract() : opens)
             .build();
     try {
-      audit.requireRoom(caller, request);
+      audit.requireRoom(caller, place);
     } catch (ApiError full) {
       if (audit.has(entry)) {
         return entry;
       } else if (hasEnded(account, request.getRequestId(), asKnown(request, command))
           || (!opens.isEmpty() && host.views(account).terms(Hash.parse(opens)) != null)) {
         return null;
+      } else if (place == null || !audit.takeReserved(caller, place)) {
+        throw full;
       }
-      throw full;
     }
     return entry;
   }

@@ -4,8 +4,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.keelrow.node.api.access.ReservedPlace;
 import org.keelrow.node.api.access.Share;
-import org.keelrow.node.api.common.MarkAges;
 import org.keelrow.node.api.common.Tries;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.rules.Refusal;
@@ -40,6 +40,7 @@ public final class Try implements Consumer<Reply> {
   private long pauseMs;
 
   private boolean isTimed;
+  private @Nullable ReservedPlace held;
   private volatile Tries<Commands.Accepted>.@Nullable Entry joined;
   private volatile boolean hasLeft;
 
@@ -56,12 +57,17 @@ public final class Try implements Consumer<Reply> {
   void start() {
     if (accepted.early()) {
       callback.accept(STARTING);
-    } else if (!share.commands.hasRoomFor(MarkAges.mayBeMark(accepted.request()))) {
+      return;
+    }
+    held = accepted.place() instanceof ReservedPlace free && share.places.add(free) ? free : null;
+    boolean hasRoom = share.commands.hasRoomFor(accepted.urgency(held != null));
+    share.commands.add(bytes());
+    if (hasRoom) {
+      enter();
+    } else {
+      giveBack();
       commands.asks().onTurnedAway(accepted);
       callback.accept(TOO_MANY);
-    } else {
-      share.commands.add(bytes());
-      enter();
     }
   }
 
@@ -69,7 +75,7 @@ public final class Try implements Consumer<Reply> {
   public void leave() {
     hasLeft = true;
     if (joined instanceof Tries<Commands.Accepted>.Entry entry && entry.leave(this)) {
-      share.commands.add(-bytes());
+      giveBack();
     }
   }
 
@@ -98,6 +104,7 @@ public final class Try implements Consumer<Reply> {
     }
     commands.give(
         accepted,
+        accepted.urgency(held != null),
         reply -> {
           entry.end(reply);
           accept(reply);
@@ -121,11 +128,18 @@ public final class Try implements Consumer<Reply> {
           .execute(this::enter);
       return;
     }
-    share.commands.add(-bytes());
+    giveBack();
     if (isTimed) {
       commands.waits().end(accepted, reply);
     }
     callback.accept(reply);
+  }
+
+  private void giveBack() {
+    share.commands.add(-bytes());
+    if (held != null) {
+      share.places.remove(held);
+    }
   }
 
   private long bytes() {

@@ -10,6 +10,7 @@ import org.keelrow.node.Host;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Command.Update.AgeBy;
 import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.command.Urgency;
 import org.keelrow.protocol.party.Views;
 
 /**
@@ -60,14 +61,14 @@ public record MarkAges(Host host) {
       int account,
       String requestId,
       Command.Update mark,
-      boolean bulk,
+      Urgency urgency,
       UnaryOperator<Command> asked,
       Consumer<Reply> callback) {
     host.offer(
         account,
         ID_PREFIX + requestId,
         new Command.FirstTry(host.health().height()),
-        false,
+        urgency == Urgency.BULK ? Urgency.ORDINARY : urgency,
         reply -> {
           if (reply instanceof Reply.Done first) {
             long blocks = host.health().height() - first.number();
@@ -77,7 +78,7 @@ public record MarkAges(Host host) {
                 byId.isPresent()
                     ? mark.aged(Math.max(ageMs, byId.getAsLong()), AgeBy.ID)
                     : mark.aged(ageMs, AgeBy.HOST);
-            host.offer(account, requestId, asked.apply(aged), bulk, callback);
+            host.offer(account, requestId, asked.apply(aged), urgency, callback);
           } else {
             callback.accept(reply);
           }

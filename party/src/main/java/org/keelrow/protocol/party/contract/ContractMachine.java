@@ -25,6 +25,7 @@ import org.keelrow.protocol.party.seam.ContractFacts;
 import org.keelrow.protocol.party.seam.ContractPort;
 import org.keelrow.protocol.party.seam.LeaseToContract;
 import org.keelrow.protocol.rules.ContractRules;
+import org.keelrow.protocol.rules.MarginRules;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.store.Write;
 
@@ -311,6 +312,21 @@ public final class ContractMachine extends Machine<ContractState> {
 
   public Map<Integer, Stall> stalls() {
     return c.pathFailures.stalls();
+  }
+
+  /** Whether it is a portfolio with a margin call that has not been met. */
+  public boolean isCalled(Hash address) {
+    return c.contracts.get(address) instanceof ContractState contract
+        && contract.isLive()
+        && Portfolios.rulesOf(c, contract) instanceof MarginRules rules
+        && rules
+                .margin(
+                    contract.terms.params(),
+                    contract.versions.held().state(),
+                    c.directory.fixings(),
+                    c.height())
+                .call()
+            != null;
   }
 
   public int live() {

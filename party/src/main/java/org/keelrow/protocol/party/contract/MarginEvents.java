@@ -3,6 +3,7 @@ package org.keelrow.protocol.party.contract;
 import java.util.ArrayList;
 import java.util.List;
 import org.keelrow.protocol.codec.Out;
+import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.doc.ContractVersion;
@@ -24,6 +25,7 @@ final class MarginEvents {
     if (!(Portfolios.rulesOf(c, contract) instanceof MarginRules rules)
         || standing.lease().isZero()
         || contract.phase().isOver()) {
+      c.calls.onOver(contract.address, false);
       return;
     }
     long height = standing.settled() ? contract.progressedAt() : c.height();
@@ -34,6 +36,11 @@ final class MarginEvents {
       contract.wakeBy(margin.maturity());
     }
     Margin.Call call = margin.call();
+    if (call != null && goesOn && !margin.isClosing()) {
+      c.calls.onOpen(contract.address, call, hasAnAgreedStep(contract));
+    } else {
+      c.calls.onOver(contract.address, call == null);
+    }
     if (call == null || !(goesOn || margin.closedOut())) {
       return;
     }
@@ -83,6 +90,11 @@ final class MarginEvents {
                   + Amounts.dollars(Math.abs(margin.value() - gain));
       tell(c, contract, LAST, Event.Kind.CLOSED_OUT, contract.side.pick(gain, -gain), cut);
     }
+  }
+
+  private static boolean hasAnAgreedStep(ContractState contract) {
+    return contract.asks.all().stream()
+        .anyMatch(ask -> ask.stage() == Ask.Stage.GRANTED && MarginSteps.isOwn(ask.step()));
   }
 
   /** An event is never taken back, and a top-up that was signed in time can still stand. */

@@ -46,6 +46,8 @@ final class Pacing {
     } else if (!hasADeadline(c, contract, move)) {
       return waitOrRefuse(c, contract, hubs);
     }
+    // That also puts a step which meets a call before those that are merely due.
+    latest = Math.min(latest, c.calls.meetBy(contract.address) - c.margins.window() / 3);
     OptionalLong slot = handOffSlot(c, contract);
     if (slot.isPresent()) {
       latest = Math.min(latest, c.margins.lastMove(slot.getAsLong()));

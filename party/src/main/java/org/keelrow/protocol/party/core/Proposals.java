@@ -1,6 +1,7 @@
 package org.keelrow.protocol.party.core;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.codec.Blob;
@@ -43,6 +45,7 @@ public final class Proposals {
     final long id;
     final Asker asker;
     final Policy.Guard guard;
+    final Supplier<@Nullable Object> place;
 
     /** Set once it has been let through, and run if the party then takes it. */
     @Nullable Runnable onTaken;
@@ -52,7 +55,8 @@ public final class Proposals {
     /** Whether a restart could lose what the party makes of it. */
     boolean isUnsaved;
 
-    Try(long id, Asker asker, Policy.Guard guard) {
+    Try(long id, Asker asker, Policy.Guard guard, Supplier<@Nullable Object> place) {
+      this.place = place;
       this.id = id;
       this.asker = asker;
       this.guard = guard;
@@ -64,6 +68,9 @@ public final class Proposals {
 
   /** The approved payments that wait in memory to be signed. */
   private final Set<Long> queued = new HashSet<>();
+
+  /** The place of each that is beyond the limits. After a restart it counts against them. */
+  private final Map<Long, Object> reserved = new HashMap<>(0);
 
   private @Nullable Try current;
 
@@ -88,10 +95,15 @@ public final class Proposals {
     @Nullable Reply run();
   }
 
-  /** Runs a token's command under the guard. */
-  public @Nullable Reply run(long id, Asker asker, Policy.Guard guard, Start start) {
+  /**
+   * Runs a token's command under the guard.
+   *
+   * @param place gives its reserved place if it may meet a margin call, and otherwise null
+   */
+  public @Nullable Reply run(
+      long id, Asker asker, Policy.Guard guard, Supplier<@Nullable Object> place, Start start) {
     failAll(one -> one.expiry() < c.height(), Refusal.EXPIRED, "nobody approved it in time");
-    Try now = new Try(id, asker, guard);
+    Try now = new Try(id, asker, guard, place);
     current = now;
     try {
       Reply reply = start.run();
@@ -188,7 +200,7 @@ public final class Proposals {
             Refusal.EXPIRED,
             "the token that asked has ended, and its place was needed");
       }
-      known = propose(request, token, asked, cents);
+      known = propose(now, request, asked, cents);
     } else if (known.isApproved() && !hasAnApprover(now, known)) {
       known = save(known.approvedBy(""));
     } else if (same && known.isApproved()) {
@@ -225,16 +237,28 @@ public final class Proposals {
     }
   }
 
-  private Proposal propose(long request, String token, Blob asked, long cents) {
+  private Proposal propose(Try now, long request, Blob asked, long cents) {
     Refusal.INVALID.unless(
         asked.size() <= Proposal.MOST_BYTES,
         "it needs a second approval, and is too long to be shown for that; send it in parts");
-    long own = byRequest.values().stream().filter(one -> one.token().equals(token)).count();
-    Refusal.OVERLOADED.unless(
-        byRequest.containsKey(request) || (byRequest.size() < MOST && own < MOST_OF_A_TOKEN),
-        "too many requests wait for a second approval");
+    String token = now.asker.token();
+    if (!byRequest.containsKey(request) && !hasRoomFor(token)) {
+      Object place = now.place.get();
+      if (place == null || reserved.containsValue(place)) {
+        throw Refusal.OVERLOADED.because("too many requests wait for a second approval");
+      }
+      reserved.put(request, place);
+    }
     long expiry = c.height() + Math.ceilDiv(Duration.ofDays(1).toMillis(), c.params.blockMs());
     return save(new Proposal(request, token, asked, cents, expiry, ""));
+  }
+
+  private boolean hasRoomFor(String token) {
+    long own =
+        byRequest.values().stream()
+            .filter(one -> one.token().equals(token) && !reserved.containsKey(one.request()))
+            .count();
+    return byRequest.size() - reserved.size() < MOST && own < MOST_OF_A_TOKEN;
   }
 
   /** Whoever asked may reject it too. */
@@ -302,6 +326,7 @@ public final class Proposals {
   private void drop(long request) {
     byRequest.remove(request);
     queued.remove(request);
+    reserved.remove(request);
     c.outbox.write(new Write(keyOf(request), null));
   }
 
