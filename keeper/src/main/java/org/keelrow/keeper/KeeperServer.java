@@ -75,7 +75,8 @@ public final class KeeperServer implements AutoCloseable {
     calls =
         new HistoryCalls(
             histories, passes, new Requests(vault, loop, peers, passes, uploads, refills, quotas));
-    listener = listening.listen(loop.transport(), listen, peers::admits, passes.before(calls));
+    var fair = new FairReads(loop.transport().scheduler(), passes.before(calls));
+    listener = listening.listen(loop.transport(), listen, peers::admits, fair);
     loop.start(
         () -> {
           peers.tick(histories::isWhole);

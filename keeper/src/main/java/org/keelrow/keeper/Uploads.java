@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Predicate;
 import org.keelrow.keeper.disk.Upload;
 import org.keelrow.keeper.quorum.Message;
 import org.keelrow.keeper.wire.Packet;
@@ -23,6 +24,12 @@ final class Uploads implements AutoCloseable {
   /** An unfinished copy keeps the database's files of its time on the disk. */
   private static final int MOST_PER_READER_AND_LOG = 2;
 
+  /** A node may name any number of readers, and past this they cost only its own log. */
+  private static final int MOST_PER_LOG = 8;
+
+  /** A keeper catches up for three logs at once, and may have given up as many requests. */
+  private static final int MOST_OF_A_PEER = 6;
+
   private record UnderWay(Connection to, Fingerprint log, Upload upload) {}
 
   private final ExecutorService thread =
@@ -30,19 +37,36 @@ final class Uploads implements AutoCloseable {
   private final Set<Connection> waiting = ConcurrentHashMap.newKeySet();
   private final Map<Connection, UnderWay> underWay = new LinkedHashMap<>();
 
+  /**
+   * Takes a request, before any work is done for it, or closes its connection. A reader asks for
+   * one thing at a time, which bounds the queue.
+   */
+  boolean admit(Connection from) {
+    long ofPeer = waiting.stream().filter(one -> one.peer().equals(from.peer())).count();
+    boolean admitted = ofPeer < MOST_OF_A_PEER && waiting.add(from);
+    if (!admitted) {
+      from.close();
+    }
+    return admitted;
+  }
+
+  /** For a request that it has {@link #admit admitted}. */
   void begin(Connection to, Fingerprint node, Upload upload) {
     enqueue(
         to,
         () -> {
           drop(to);
-          makeRoom(to.peer(), node);
+          makeRoom(node, to.peer()::equals, MOST_PER_READER_AND_LOG);
+          makeRoom(node, _ -> true, MOST_PER_LOG);
           underWay.put(to, new UnderWay(to, node, upload));
           sendPart(to, node);
         });
   }
 
   void next(Connection to, Fingerprint node) {
-    enqueue(to, () -> sendPart(to, node));
+    if (admit(to)) {
+      enqueue(to, () -> sendPart(to, node));
+    }
   }
 
   void end(Connection closed) {
@@ -55,12 +79,7 @@ final class Uploads implements AutoCloseable {
     underWay.values().forEach(each -> each.upload().close());
   }
 
-  /** A reader asks for one thing at a time, which bounds the queue. */
   private void enqueue(Connection to, Runnable task) {
-    if (!waiting.add(to)) {
-      to.close();
-      return;
-    }
     thread.execute(
         () -> {
           waiting.remove(to);
@@ -86,13 +105,13 @@ final class Uploads implements AutoCloseable {
     }
   }
 
-  private void makeRoom(Fingerprint reader, Fingerprint log) {
+  private void makeRoom(Fingerprint log, Predicate<Fingerprint> readers, int most) {
     List<Connection> earlier =
         underWay.values().stream()
-            .filter(each -> each.log().equals(log) && each.to().peer().equals(reader))
+            .filter(each -> each.log().equals(log) && readers.test(each.to().peer()))
             .map(UnderWay::to)
             .toList();
-    if (earlier.size() >= MOST_PER_READER_AND_LOG) {
+    if (earlier.size() >= most) {
       drop(earlier.getFirst());
       earlier.getFirst().close();
     }

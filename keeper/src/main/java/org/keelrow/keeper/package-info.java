@@ -28,6 +28,10 @@
  *       closes, and the node sends them again. A keeper that is catching up takes a full copy.
  *   <li>Values of one record that it answers from, among those entries: the latest 64. Beyond that:
  *       earlier ones are passed over.
+ *   <li>What one peer sends, on all its connections: 1 MB in a pass over the sockets, and one read
+ *       more for each connection. Each frame is handled as it is read. Beyond that: its connections
+ *       are paused, and one comes back in each pass.
+ *   <li>Replies that wait for a sync: 4,096. Beyond that: it syncs at once.
  *   <li>Entries in one frame: 65,536. Beyond that: the connection closes.
  *   <li>Full copies coming in: two from nodes and three from keepers, each within the size that its
  *       node signed. Those sizes must fit twice its quota, and all together the free space. Beyond
@@ -47,8 +51,10 @@
  *   <li>Other keepers to which it applies for its admitted nodes: 16 at once, and each once in 10
  *       s. Beyond that: they wait.
  *   <li>Checkpoints that readers cause: one in 2 s. Beyond that: the reader gets the last one.
- *   <li>Full copies going out: two for each reader and log. Beyond that: its oldest connection
- *       closes.
+ *   <li>Full copies going out: two for each reader and log, and eight for each log. Beyond that:
+ *       the oldest connection closes.
+ *   <li>A peer's requests for entries or copies that wait: six, and one on each connection. Beyond
+ *       that: the connection closes.
  *   <li>Log kept for a reader: 4 GB, if as much again is free. Beyond that: the reader copies
  *       again.
  *   <li>Answers on their way to the ledger: 6 MB. A log may have as much as stays free, and always

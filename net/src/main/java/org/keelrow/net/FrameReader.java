@@ -102,7 +102,7 @@ final class FrameReader extends ByteToMessageDecoder {
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out)
       throws ProtocolException {
     liveness.onBytes();
-    if (failed) {
+    if (failed || (connection != null && connection.isClosing())) {
       in.skipBytes(in.readableBytes());
     } else if (in.readableBytes() >= Integer.BYTES && peer != null) {
       if (connection == null) {

@@ -114,6 +114,10 @@ final class PeerBudget {
       return !evicted;
     }
 
+    boolean isEvicted() {
+      return evicted;
+    }
+
     /** Others make way first, when there are too many connections. */
     void keep() {
       kept = true;

@@ -65,6 +65,24 @@ class FrameReaderTest {
     channel.finishAndReleaseAll();
   }
 
+  @Test
+  void framesThatWereReadAlreadyCostNothingOnceTheHandlerHasClosed()
+      throws ReflectiveOperationException {
+    List<byte[]> got = new ArrayList<>();
+    EmbeddedChannel channel =
+        new EmbeddedChannel(
+            afterHandshake(
+                (from, frame) -> {
+                  got.add(frame);
+                  from.close();
+                }));
+
+    channel.writeInbound(Unpooled.buffer().writeBytes(Greeting.own().bytes()).writeZero(4000));
+
+    assertThat(got).hasSize(1);
+    channel.finishAndReleaseAll();
+  }
+
   private static FrameReader afterHandshake(FrameHandler handler)
       throws ReflectiveOperationException {
     FrameReader reader = new FrameReader(_ -> true, handler, 60_000, ConnectionTest.anyShare());

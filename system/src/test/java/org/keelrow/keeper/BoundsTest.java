@@ -1,5 +1,6 @@
 package org.keelrow.keeper;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,6 +25,8 @@ import org.keelrow.keeper.seal.LogKey;
 import org.keelrow.keeper.seal.StateDigest;
 import org.keelrow.keeper.wire.Download;
 import org.keelrow.keeper.wire.Writes;
+import org.keelrow.net.Endpoint;
+import org.keelrow.net.Fingerprint;
 import org.keelrow.net.Identity;
 import org.keelrow.net.ProcessConfig.Served;
 import org.keelrow.net.Transport;
@@ -126,17 +129,61 @@ class BoundsTest {
     try (Transport peer = new Transport(keepers.identity(1), null, 1)) {
       List<Download> unfinished = new ArrayList<>();
       while (unfinished.size() < 3) {
-        Download copy =
-            new Download(peer, keepers.endpoints().getFirst(), keepers.node.fingerprint());
-        while (((Copy) copy.fetch(List.of())).last()) {
-          Thread.sleep(20); // Its checkpoint is from before the save.
-        }
-        unfinished.add(copy);
+        unfinished.add(beginCopy(peer));
       }
       Message next = new Message.NextPart();
       assertThatThrownBy(() -> unfinished.getFirst().ask(next)).isInstanceOf(IOException.class);
       assertThat(unfinished.get(1).ask(next)).isInstanceOf(Copy.class);
     }
+  }
+
+  @Test
+  void andAllTheReadersThatANodeNamesOnlyEight() throws Exception {
+    try (TestNode node = keepers.startNode(new MapCache())) {
+      node.append(List.of(MEGABYTE));
+      node.awaitSaved();
+      keepers.awaitCommitted(node.cache.end());
+    }
+    List<Download> unfinished = new ArrayList<>();
+    for (Identity reader :
+        List.of(
+            keepers.node, keepers.identity(1), keepers.identity(2), keepers.identity(3), named())) {
+      greedy.add(new Transport(reader, null, 1));
+      unfinished.add(beginCopy(greedy.getLast()));
+      unfinished.add(beginCopy(greedy.getLast()));
+    }
+    Message next = new Message.NextPart();
+    assertThatThrownBy(() -> unfinished.get(1).ask(next)).isInstanceOf(IOException.class);
+    assertThat(unfinished.get(2).ask(next)).isInstanceOf(Copy.class);
+  }
+
+  /** A further keeper of the honest node, as keeper 0 sees it. */
+  private Identity named() {
+    Identity further = Identity.generate();
+    List<Endpoint> all = new ArrayList<>(keepers.endpoints());
+    all.add(new Endpoint(Keepers.freeAddress(), further.fingerprint()));
+    KeeperServer keeper = keepers.get(0);
+    Fingerprint log = keepers.node.fingerprint();
+    Promise promise = keeper.loop().call(() -> keeper.vault().replica(log).promise());
+    keeper
+        .loop()
+        .call(
+            () ->
+                requireNonNull(
+                    requireNonNull(keeper.peers().log(log))
+                        .acceptor
+                        .onFence(new Message.Fence(1, promise, all))));
+    keeper.loop().runAndSync(() -> keeper.peers().use(keeper.peers().roster()));
+    return further;
+  }
+
+  private Download beginCopy(Transport reader) throws Exception {
+    Download copy =
+        new Download(reader, keepers.endpoints().getFirst(), keepers.node.fingerprint());
+    while (((Copy) copy.fetch(List.of())).last()) {
+      Thread.sleep(20); // Its checkpoint is from before the save.
+    }
+    return copy;
   }
 
   /** It never says that any of them is saved. */

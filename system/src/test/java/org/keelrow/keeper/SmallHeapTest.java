@@ -1,6 +1,7 @@
 package org.keelrow.keeper;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
 
@@ -9,7 +10,10 @@ import java.io.InputStream;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
@@ -17,10 +21,16 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.keelrow.keeper.client.KeeperLog;
 import org.keelrow.keeper.disk.Limits;
+import org.keelrow.keeper.quorum.Entry;
+import org.keelrow.keeper.quorum.Message.Append;
+import org.keelrow.keeper.quorum.Position;
 import org.keelrow.keeper.seal.LogKey;
+import org.keelrow.keeper.wire.Packet;
 import org.keelrow.net.Address;
+import org.keelrow.net.Connection;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Identity;
+import org.keelrow.net.Link;
 import org.keelrow.net.Transport;
 import org.keelrow.protocol.chain.Genesis;
 import org.keelrow.protocol.chain.Params;
@@ -74,6 +84,47 @@ class SmallHeapTest {
         await(keeper, "it is in step again", inStep);
         await(keeper, "it watches every hand-off", () -> watches(HAND_OFFS));
         assertThat(output()).contains("Copying all records");
+      } finally {
+        keeper.destroyForcibly().waitFor();
+      }
+    }
+  }
+
+  /** A frame of tiny entries takes over ten times its length on the heap. */
+  @Test
+  void aMemberWithManyConnectionsCannotFillTheHeap() throws Exception {
+    try (Keepers keepers = new Keepers(folder, PEERS);
+        Transport ledger = new Transport(Identity.generate(), null, 1);
+        Transport member = new Transport(keepers.otherNode, null, 1);
+        Filler honest = new Filler(keepers.node, keepers.endpoints(), 1)) {
+      keepers.awaitAllCurrent();
+      keepers.stop(2);
+      var feed = new ExitFeed(GENESIS.network().id(), 0);
+      Endpoint replica = ledger.listen(Address.loopback(0), _ -> true, feed).endpoint();
+      Process keeper = launch(keepers.writeConfig(2, GENESIS, replica, monitor));
+      try {
+        await(keeper, "it is in step", () -> honest.log.keepersInStep() == 4);
+        LogKey key = new LogKey(keepers.otherNode);
+        var tiny = Collections.nCopies(1 << 16, new Entry(Position.START, 0, new byte[0]));
+        byte[] frame =
+            new Packet(key.id(), new Append(1, 0, Position.START, 1, 0, false, tiny)).encode();
+        Set<Connection> answered = ConcurrentHashMap.newKeySet();
+        List<Connection> all = new ArrayList<>();
+        while (all.size() < 120) {
+          Link link = member.connect(keepers.endpoints().get(2), (from, _) -> answered.add(from));
+          await(keeper, "it connects", () -> link.connection() != null);
+          all.add(requireNonNull(link.connection()));
+        }
+        all.forEach(key::showTo);
+        // One task, so that all frames are ready before the first is written.
+        member.execute(() -> all.forEach(each -> each.send(frame)));
+        await(
+            keeper,
+            "it has dealt with all",
+            () -> all.stream().allMatch(each -> answered.contains(each) || !each.isOpen()));
+        assertThat(answered).as(this::output).isNotEmpty();
+        honest.write(4000);
+        await(keeper, "it is still in step", () -> honest.log.keepersInStep() == 4);
       } finally {
         keeper.destroyForcibly().waitFor();
       }

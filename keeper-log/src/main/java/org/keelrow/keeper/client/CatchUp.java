@@ -124,8 +124,7 @@ public final class CatchUp {
     if (!goal.isSealed()) {
       return false;
     }
-    List<Entry> after =
-        proofs.proven(new Entries(goal, 0, peer.entriesAfter(offered, goal))).entries();
+    List<Entry> after = peer.entriesAfter(offered, goal, this::requireSigned);
     if (after.isEmpty() || !disk.call(replica -> replica.wantsCopy(offered.position(), after))) {
       return false;
     }
@@ -133,6 +132,12 @@ public final class CatchUp {
     return peer.fetch(List.of()) instanceof Copy first
         && first.position().equals(offered.position())
         && download(first, after);
+  }
+
+  private void requireSigned(List<Entry> entries) throws IOException {
+    if (entries.stream().anyMatch(entry -> proofs.sealOf(entry) == null)) {
+      throw new IOException("the keeper sent entries that are not the node's");
+    }
   }
 
   /** A peer that is asked for a copy makes a fresh one, so a later try may do. */

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.keeper.quorum.Backoff;
 import org.keelrow.keeper.quorum.Message;
@@ -19,6 +19,7 @@ import org.keelrow.keeper.wire.Patience;
 import org.keelrow.keeper.wire.Source;
 import org.keelrow.net.Connection;
 import org.keelrow.net.Endpoint;
+import org.keelrow.net.Fingerprint;
 import org.keelrow.net.FrameHandler;
 import org.keelrow.net.Link;
 import org.keelrow.net.Transport;
@@ -27,10 +28,8 @@ import org.keelrow.net.Transport;
 public final class FollowedLog implements LogFollower.Host {
   private static final long TICK_MILLIS = 100;
 
-  /** An honest keeper owes one reply with entries at most, and small reports. */
-  private static final long MOST_UNREAD_BYTES = 20 << 20;
-
-  private static final int BYTES_A_FRAME = 256;
+  /** The questions of longer than a connection may be silent. A keeper cannot save up more. */
+  private static final int MOST_OWED = 100;
 
   /** The copy of the node that follows. It also hears of each change to its cache. */
   public interface Copy extends Restore.Observer {
@@ -50,7 +49,7 @@ public final class FollowedLog implements LogFollower.Host {
   }
 
   /** A message, or with none a connection's beginning or end. */
-  private record Arrival(KeeperLink from, @Nullable Message message, long bytes) {}
+  private record Arrival(KeeperLink from, @Nullable Message message) {}
 
   private final Transport transport;
   private final LogKey key;
@@ -88,8 +87,7 @@ public final class FollowedLog implements LogFollower.Host {
 
   @Override
   public boolean send(Endpoint keeper, Message message) {
-    Connection open = links.computeIfAbsent(keeper, KeeperLink::new).connection;
-    return open != null && open.send(new Packet(key.id(), message).encode());
+    return links.computeIfAbsent(keeper, KeeperLink::new).ask(message);
   }
 
   @Override
@@ -124,7 +122,6 @@ public final class FollowedLog implements LogFollower.Host {
   }
 
   private void take(Arrival next, LogFollower follower) throws InterruptedException {
-    next.from.unreadBytes.addAndGet(-next.bytes);
     if (next.message == null) {
       follower.onReconnected(next.from.keeper);
       return;
@@ -141,22 +138,35 @@ public final class FollowedLog implements LogFollower.Host {
     links.remove(old.keeper);
   }
 
+  /** All keepers' replies wait in one queue, so each may add only what it was asked for. */
   private final class KeeperLink implements FrameHandler {
     final Endpoint keeper;
-    final AtomicLong unreadBytes = new AtomicLong();
+    final AtomicInteger owed = new AtomicInteger();
     final Link link;
     volatile @Nullable Connection connection;
+    volatile boolean owesEntries;
 
     KeeperLink(Endpoint keeper) {
       this.keeper = keeper;
       this.link = transport.connect(keeper, this);
     }
 
+    boolean ask(Message question) {
+      if (!(connection instanceof Connection open)) {
+        return false;
+      }
+      owed.updateAndGet(count -> Math.min(MOST_OWED, count + 1));
+      if (question instanceof Message.Fetch) {
+        owesEntries = true;
+      }
+      return open.send(new Packet(key.id(), question).encode());
+    }
+
     @Override
     public void onOpen(Connection opened) {
       key.showTo(opened);
       connection = opened;
-      add(opened, null, BYTES_A_FRAME);
+      arrivals.add(new Arrival(this, null));
     }
 
     @Override
@@ -166,16 +176,20 @@ public final class FollowedLog implements LogFollower.Host {
 
     @Override
     public void onFrame(Connection from, byte[] frame) {
-      add(from, Packet.decode(frame).message(), BYTES_A_FRAME + frame.length);
+      if (owed.getAndUpdate(count -> Math.max(0, count - 1)) == 0) {
+        from.close();
+        return;
+      }
+      Message reply = Packet.decode(frame).message();
+      if (!(reply instanceof Message.Report)) {
+        owesEntries = false;
+      }
+      arrivals.add(new Arrival(this, reply));
     }
 
-    private void add(Connection from, @Nullable Message message, int bytes) {
-      if (unreadBytes.get() > MOST_UNREAD_BYTES) {
-        from.close();
-      } else {
-        unreadBytes.addAndGet(bytes);
-        arrivals.add(new Arrival(this, message, bytes));
-      }
+    @Override
+    public int maxFrameBytes(Fingerprint peer) {
+      return owesEntries ? Packet.MAX_REPLY_BYTES : Packet.MAX_BRIEF_BYTES;
     }
   }
 }

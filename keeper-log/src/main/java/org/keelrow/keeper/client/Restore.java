@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -102,6 +103,14 @@ public final class Restore {
    * @throws StartRefused if that log is later but was begun without the cache's records
    */
   public void from(Source keeper, Position claim) throws IOException, InterruptedException {
+    from(keeper, claim, () -> true);
+  }
+
+  /**
+   * @param mayCopy is asked all through a full copy that is to replace the cache's records
+   */
+  void from(Source keeper, Position claim, BooleanSupplier mayCopy)
+      throws IOException, InterruptedException {
     boolean needsCopy = !reached().isSealed();
     boolean hasCopied = false;
     try {
@@ -115,7 +124,7 @@ public final class Restore {
           }
           case Copy first -> {
             Source.requireFirstCopy(hasCopied);
-            copy(keeper, first);
+            copy(keeper, first, mayCopy);
             hasCopied = true;
             needsCopy = false;
           }
@@ -242,10 +251,7 @@ public final class Restore {
     }
     var _ = Source.endOf(reached(), entries);
     Seal seal = sealOf(entries.getLast());
-    if (inParts(entries.subList(0, entries.size() - 1), ENTRIES_A_PART)
-        .anyMatch(part -> part.stream().anyMatch(entry -> key.proofs().sealOf(entry) == null))) {
-      throw new IOException(FORGED);
-    }
+    requireSigned(entries.subList(0, entries.size() - 1));
     LogKey under = key.at(entries.getFirst().epoch());
     // Most records are written several times in a row, and only the last value matters.
     Map<Blob, Write> latest = new LinkedHashMap<>();
@@ -271,12 +277,26 @@ public final class Restore {
     return true;
   }
 
+  private void requireSigned(List<Entry> entries) throws IOException {
+    if (inParts(entries, ENTRIES_A_PART)
+        .anyMatch(part -> part.stream().anyMatch(entry -> key.proofs().sealOf(entry) == null))) {
+      throw new IOException(FORGED);
+    }
+  }
+
+  private static void requireUseful(BooleanSupplier mayCopy) throws IOException {
+    if (!mayCopy.getAsBoolean()) {
+      throw new IOException("it offers only a full copy, and other keepers may do without one");
+    }
+  }
+
   /** A standby that has fallen behind must read several times as fast as its node writes. */
   private static <T> Stream<List<T>> inParts(List<T> all, int size) {
     return all.stream().gather(Gatherers.windowFixed(size)).toList().parallelStream();
   }
 
-  private void copy(Source keeper, Copy first) throws IOException, InterruptedException {
+  private void copy(Source keeper, Copy first, BooleanSupplier mayCopy)
+      throws IOException, InterruptedException {
     Seal seal = key.proofs().sealOf(first);
     LogKey under = key.at(first.position().epoch());
     if (reached().equals(Position.START)) {
@@ -291,10 +311,11 @@ public final class Restore {
         throw e;
       }
       if (seal == null) { // Or a liar could offer an empty copy for ever.
-        var _ = apply(keeper.entriesAfter(first, Position.START.next()));
+        var _ = apply(keeper.entriesAfter(first, Position.START.next(), _ -> {}));
       }
       return;
     }
+    requireUseful(mayCopy);
     LOG.info("A keeper cannot go on from this node's disk, so all records are copied from it");
     try (Cache.Staged staged = cache.stage()) {
       Lineage lineage = new Lineage(reached());
@@ -304,15 +325,20 @@ public final class Restore {
                   keeper,
                   first,
                   part -> {
+                    requireUseful(mayCopy);
                     lineage.see(part);
                     staged.add(open(under, part));
                   });
       Watermark copied = watermarkOf(seal, digest);
-      List<Entry> entries = keeper.entriesAfter(first, reached().next());
-      long origin = copied.origin();
-      for (Entry entry : entries) {
-        origin = sealOf(entry).origin();
-      }
+      List<Entry> entries =
+          keeper.entriesAfter(
+              first,
+              reached().next(),
+              next -> {
+                requireUseful(mayCopy);
+                requireSigned(next);
+              });
+      long origin = entries.isEmpty() ? copied.origin() : sealOf(entries.getLast()).origin();
       boolean sealed = reached().isSealed();
       if (sealed) {
         trace(lineage, keeper, first, entries);

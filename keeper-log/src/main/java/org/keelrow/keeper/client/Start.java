@@ -289,11 +289,20 @@ public final class Start {
   private boolean read(Endpoint keeper, Position head) throws InterruptedException {
     Position before = restore.reached();
     try (Source from = host.connect(keeper)) {
-      restore.from(from, head);
+      restore.from(from, head, () -> needsCopyFrom(keeper));
     } catch (IOException e) {
       WARNINGS.warn("Cannot restore from keeper {}: {}", keeper, e.getMessage());
+      synchronized (lock) {
+        writer.adoption().onReadFailed(keeper);
+      }
     }
     return restore.reached().isAfter(before);
+  }
+
+  private boolean needsCopyFrom(Endpoint keeper) {
+    synchronized (lock) {
+      return writer.adoption().needsCopyFrom(keeper);
+    }
   }
 
   private boolean convert(Map<Endpoint, Position> heads) throws InterruptedException {

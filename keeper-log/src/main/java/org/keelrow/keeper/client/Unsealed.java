@@ -186,7 +186,7 @@ record Unsealed(LogKey key, Cache cache, Restore restore, LastSave note) {
     keeper.readCopy(first, run -> spool.add(Writes.decode(run)));
     Map<Blob, Write> later = new HashMap<>();
     Position last = first.position();
-    for (Entry entry : keeper.entriesAfter(first, head)) {
+    for (Entry entry : keeper.entriesAfter(first, head, _ -> {})) {
       if (entry.position().isAfter(head)) {
         break;
       }

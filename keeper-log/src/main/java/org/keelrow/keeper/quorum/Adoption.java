@@ -1,9 +1,11 @@
 package org.keelrow.keeper.quorum;
 
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Fingerprint;
@@ -28,6 +30,10 @@ public final class Adoption {
   }
 
   private final Followers followers;
+
+  /** The keepers from which a read has got nowhere. */
+  private final Set<Endpoint> failed = new HashSet<>();
+
   private Restored disk;
   private List<Endpoint> wanted;
   private int graceTicks;
@@ -72,17 +78,40 @@ public final class Adoption {
             .isHalf(followers.that(each -> each.hasFiles() || each.state.filesAside()));
   }
 
-  /** The next keeper that claims more signed entries. They take turns, since one may be lying. */
+  /**
+   * The next keeper that claims more signed entries. They take turns, since one may be lying, and
+   * one that has failed gets no more once the others are enough.
+   */
   public Optional<Endpoint> nextSource() {
     List<Follower> all = List.copyOf(followers.all());
     for (int turn = 0; turn < all.size(); turn++) {
       lastSource = (lastSource + 1) % all.size();
       Follower each = all.get(lastSource);
-      if (each.answers() && each.state.head().isSealed() && !each.isReachedBy(disk.end())) {
+      if (claimsMore(each)
+          && !(failed.contains(each.endpoint) && withoutGrace() == Verdict.ADOPT)) {
         return Optional.of(each.endpoint);
       }
     }
     return Optional.empty();
+  }
+
+  public void onReadFailed(Endpoint source) {
+    failed.add(source);
+  }
+
+  /**
+   * Whether to go on with this keeper's full copy. A liar can make a true one last for minutes, so
+   * it takes a second keeper that could not help, or none other that might.
+   */
+  public boolean needsCopyFrom(Endpoint source) {
+    return verdict() != Verdict.ADOPT
+        && (failed.stream().anyMatch(each -> !each.equals(source))
+            || followers.all().stream()
+                .noneMatch(each -> claimsMore(each) && !each.endpoint.equals(source)));
+  }
+
+  private boolean claimsMore(Follower keeper) {
+    return keeper.answers() && keeper.state.head().isSealed() && !keeper.isReachedBy(disk.end());
   }
 
   Restored disk() {

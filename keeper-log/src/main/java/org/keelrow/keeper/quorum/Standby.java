@@ -35,6 +35,9 @@ public final class Standby {
   /** A copy that has just booted may have keepers that are far away, or very busy. */
   private static final long LATELY_MILLIS = 10_000;
 
+  /** How seldom a keeper may have a forged proof checked. */
+  private static final long REST_MILLIS = 1000;
+
   public enum Verdict {
     FOLLOW,
     /** It has just booted, and no other copy is at work. */
@@ -71,6 +74,7 @@ public final class Standby {
   private final Map<Fingerprint, Report> reports = new HashMap<>();
 
   private final Map<Fingerprint, RoundTrip> roundTrips = new HashMap<>();
+  private final Map<Fingerprint, Long> ignoredUntil = new HashMap<>();
   private Restored disk;
   private List<Endpoint> wanted = List.of();
   private long now;
@@ -131,7 +135,8 @@ public final class Standby {
 
   public void onReport(Endpoint keeper, Report report) {
     long epoch = report.promise().epoch();
-    if (report.askedAt() <= now && (epoch <= latestEpoch || witness.isGenuine(report.promise()))) {
+    if (report.askedAt() <= now
+        && (epoch <= latestEpoch || proves(keeper.fingerprint(), report.promise()))) {
       latestEpoch = Math.max(latestEpoch, epoch);
       reports.put(keeper.fingerprint(), report);
       roundTripTo(keeper.fingerprint()).add(now - report.askedAt());
@@ -199,6 +204,13 @@ public final class Standby {
   public List<Endpoint> unheard() {
     Predicate<Fingerprint> answers = that(OUTAGE_MILLIS, _ -> true);
     return keepers().stream().filter(each -> !answers.test(each.fingerprint())).toList();
+  }
+
+  private boolean proves(Fingerprint keeper, Promise promise) {
+    if (now >= ignoredUntil.getOrDefault(keeper, now) && !witness.isGenuine(promise)) {
+      ignoredUntil.put(keeper, now + REST_MILLIS);
+    }
+    return now >= ignoredUntil.getOrDefault(keeper, now);
   }
 
   private Verdict byKeepers() {

@@ -39,7 +39,7 @@ public record Packet(Fingerprint node, Message message) implements Writable {
   public static final int MAX_SUMMARY_BYTES = 20 << 10;
 
   /** Room for a part of a reply, and then the longest entry or record. */
-  static final int MAX_REPLY_BYTES = 17 << 20;
+  public static final int MAX_REPLY_BYTES = 17 << 20;
 
   /** Room for any other message to a node but those with entries or records. */
   public static final int MAX_BRIEF_BYTES = 8 << 10;

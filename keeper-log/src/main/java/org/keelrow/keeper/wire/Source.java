@@ -21,6 +21,11 @@ public interface Source extends AutoCloseable {
     void accept(byte[] writes) throws IOException, InterruptedException;
   }
 
+  /** Sees each reply before the next is asked for, and throws to give the keeper up. */
+  interface EntryCheck {
+    void accept(List<Entry> entries) throws IOException;
+  }
+
   /** Returns the next entries, or the first part of a copy for {@link #readCopy}. */
   Message fetch(List<Position> after) throws IOException, InterruptedException;
 
@@ -35,8 +40,8 @@ public interface Source extends AutoCloseable {
   @Override
   default void close() {}
 
-  /** The entries that follow a copy, until they reach a position. They are not checked. */
-  default List<Entry> entriesAfter(Copy first, Position goal)
+  /** The entries that follow a copy, until they reach a position. */
+  default List<Entry> entriesAfter(Copy first, Position goal, EntryCheck check)
       throws IOException, InterruptedException {
     List<Entry> entries = new ArrayList<>();
     long bytes = 0;
@@ -47,6 +52,7 @@ public interface Source extends AutoCloseable {
         throw new IOException("the keeper's copy is too old");
       }
       last = endOf(last, next.entries());
+      check.accept(next.entries());
       bytes += next.entries().stream().mapToLong(Entry::heapBytes).sum();
       entries.addAll(next.entries());
     }

@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.keeper.quorum.Backoff;
 import org.keelrow.keeper.quorum.Draft;
 import org.keelrow.keeper.quorum.Entry;
@@ -41,7 +40,6 @@ import org.keelrow.net.Identity;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Write;
-import org.opentest4j.AssertionFailedError;
 
 /** A node's disk holds state 1, and a keeper offers a full copy of state 2. */
 class RestoreTest {
@@ -179,9 +177,6 @@ class RestoreTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "gadfly-2: the entries after a copy are read before any is checked",
-      withExceptions = AssertionFailedError.class)
   void aKeeperIsGivenUpAtItsFirstForgedEntry() throws Exception {
     Restore restore = start(diskAt(100));
     AtomicInteger forged = new AtomicInteger();
@@ -209,6 +204,22 @@ class RestoreTest {
 
     assertThatThrownBy(() -> restore.from(liar, position(200))).isInstanceOf(IOException.class);
     assertEquals(1, forged.get());
+  }
+
+  @Test
+  void aTrueCopyIsGivenUpOnceTheStartNoLongerNeedsIt() throws Exception {
+    Disk disk = diskAt(1);
+    AtomicInteger asked = new AtomicInteger();
+
+    assertThatThrownBy(
+            () ->
+                start(disk)
+                    .from(
+                        keeper(2, copyOf(NODE, 2)),
+                        position(2),
+                        () -> asked.incrementAndGet() == 1))
+        .isInstanceOf(IOException.class);
+    assertThat(disk.records).isEqualTo(diskAt(1).records);
   }
 
   @Test

@@ -11,14 +11,12 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.keeper.quorum.Message.Report;
 import org.keelrow.keeper.quorum.Standby.Verdict;
 import org.keelrow.net.Address;
 import org.keelrow.net.Endpoint;
 import org.keelrow.net.Identity;
 import org.keelrow.protocol.codec.Blob;
-import org.opentest4j.AssertionFailedError;
 
 class StandbyVerdictTest {
   private static final long EPOCH = Position.FIRST_SEALED_EPOCH + 1;
@@ -68,9 +66,6 @@ class StandbyVerdictTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "gadfly-1: every forged report costs a check of its proof",
-      withExceptions = AssertionFailedError.class)
   void aFloodOfForgedReportsCostsFewChecks() {
     var checks = new AtomicInteger();
     var witness =
