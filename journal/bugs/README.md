@@ -17,6 +17,9 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [brink-6](brink-6.md): One GetBook can kill a node with a long history.
 - [brink-7](brink-7.md): A burst of settlements through a slow hub sends half of their leases to the ledger.
 - [brink-8](brink-8.md): Sixteen waiting trades keep the margin step from being asked.
+- [caller-21](caller-21.md): Behind nginx, the console never followed a takeover from a copy that was down.
+- [caller-22](caller-22.md): With TLS, the command line still waited out a frozen copy.
+- [caller-23](caller-23.md): After the upgrade, the repeat of a portfolio's open was `FAILED`, and the portfolio opened.
 - [chaser-1](chaser-1.md): One unfinished request keeps a machine's /ready from answering.
 - [chaser-2](chaser-2.md): The Python client sent its token in clear through the environment's proxy.
 - [chaser-3](chaser-3.md): Behind nginx, pending payments hold up a Python program's other calls.

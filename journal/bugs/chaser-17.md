@@ -13,4 +13,6 @@ would lose the edits of a replica whose folder is read-only.
 
 **Tests.** `KnownSeatsTest.aCopyOfANewcomersDataSeatsNoRemovedFounder`, with and without that file, and `aCopyOfAReplicasDataHasTheEditsThatItTook`.
 
+The finder's script holds, with and without its control, in a copy that gives `up --begin` at the first start.
+
 **What is left.** A copy from a replica that has never run 0.10.0 has no mark.

@@ -20,12 +20,19 @@ import org.keelrow.rules.PortfolioTerms;
 final class EarlierOpens {
   private EarlierOpens() {}
 
-  /** The form in which the party knows this id, if that is the earlier one. */
-  static Command.Open asTaken(Views saved, String requestId, Command.Open open) {
+  /**
+   * The form in which the party knows this id, or is about to, if that is the earlier one.
+   *
+   * @param underWay the id's try that has no reply yet, looked up before the records are read
+   */
+  static Command.Open asTaken(
+      Views saved, @Nullable Command underWay, String requestId, Command.Open open) {
     return (ForwardRules.isForward(open.rules()) || open.rules().equals(PortfolioRules.NAME_2))
-            && saved.knows(requestId)
+            && (underWay != null || saved.knows(requestId))
             && asFirstSent(open) instanceof Command.Open earlier
-            && saved.outcome(requestId, Views.digestOf(earlier), Hash.ZERO) != null
+            && ((underWay instanceof Command.Open first
+                    && Views.digestOf(first) == Views.digestOf(earlier))
+                || saved.outcome(requestId, Views.digestOf(earlier), Hash.ZERO) != null)
         ? earlier
         : open;
   }

@@ -99,10 +99,12 @@ final class RequestChecks {
         byReference ? readByReference(request, account, mayBlock) : read(request, account);
     Command command =
         asked instanceof Command.Open open ? quoted.hold(caller, account, open) : asked;
-    if (command instanceof Command.Open open
-        && request.getOpen().getTerms().hasForward()
-        && !early) {
-      command = EarlierOpens.asTaken(savedOf(account), requestId, open);
+    if (command instanceof Command.Open open && !request.getOpen().getTerms().hasRaw() && !early) {
+      Command underWay =
+          refusals.tries().firstOf(account, requestId) instanceof Accepted first
+              ? first.command()
+              : null;
+      command = EarlierOpens.asTaken(savedOf(account), underWay, requestId, open);
     }
     String id =
         command instanceof Command.Open open

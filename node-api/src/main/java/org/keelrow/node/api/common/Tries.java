@@ -99,6 +99,11 @@ public final class Tries<T> {
     return own;
   }
 
+  /** What the id's try that is under way asks for, if there is one. */
+  public @Nullable T firstOf(int account, String requestId) {
+    return entries.get(new Id(account, requestId)) instanceof Entry entry ? entry.first : null;
+  }
+
   /** Ask this before the records, or a try that ends between the two is missed. */
   public boolean isUnderWay(int account, String requestId) {
     Id id = new Id(account, requestId);

@@ -36,7 +36,8 @@ class EarlierOpensTest {
     save(host, "another", new Command.Transfer(1, 5));
 
     for (String id : List.of("new", "own", "another")) {
-      assertThat(EarlierOpens.asTaken(host.views(ScriptedHost.ALICE), id, open)).isSameAs(open);
+      assertThat(EarlierOpens.asTaken(host.views(ScriptedHost.ALICE), null, id, open))
+          .isSameAs(open);
     }
   }
 
@@ -50,8 +51,8 @@ class EarlierOpensTest {
 
     Views views = host.views(ScriptedHost.ALICE);
     Command.Open now = open(terms.under(2));
-    assertThat(EarlierOpens.asTaken(views, "earlier", now)).isEqualTo(open(terms));
-    assertThat(EarlierOpens.asTaken(views, "new", now)).isSameAs(now);
+    assertThat(EarlierOpens.asTaken(views, null, "earlier", now)).isEqualTo(open(terms));
+    assertThat(EarlierOpens.asTaken(views, null, "new", now)).isSameAs(now);
   }
 
   private static Command.Open open(PortfolioTerms terms) {
