@@ -16,6 +16,7 @@ import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.message.ContractMessage;
 import org.keelrow.protocol.message.LeaseMessage;
 import org.keelrow.protocol.party.Allowances;
 import org.keelrow.rules.BalanceRules;
@@ -87,6 +88,10 @@ final class Crowding {
     if (dice.percent(85)) {
       tieUpHubs();
     }
+    // A lost withdrawal leaves the other end with more open asks than their maker has.
+    int lossPercent = dice.oneOf(0, 0, 10);
+    world.wires.gates.add(
+        letter -> !(letter.message() instanceof ContractMessage.Deny && dice.percent(lossPercent)));
     whileItLasts(2 * Clock.BLOCK, this::consentToRates);
     world.run(dice.between(1, 3 * Scene.WINDOW));
 
@@ -94,6 +99,10 @@ final class Crowding {
     for (int day = 0; day < 2; day++) {
       if (dice.percent(30)) {
         troubleAHub(day);
+      }
+      if (dice.percent(25)) {
+        int account = dice.below(world.plan.parties());
+        world.clock.after(dice.between(1, DAY / 3 * Clock.BLOCK), () -> scene.restart(account));
       }
       price = price * (100 + dice.oneOf(-1, 1) * dice.between(14, 22)) / 100;
       p.day(price);

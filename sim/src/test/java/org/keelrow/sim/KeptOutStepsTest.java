@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Ask;
@@ -28,6 +29,7 @@ import org.keelrow.protocol.party.Allowances;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.rules.BalanceRules;
 import org.keelrow.rules.BalanceTerms;
+import org.opentest4j.AssertionFailedError;
 
 /** Limits on other work must not keep out a step that meets a margin call. */
 class KeptOutStepsTest {
@@ -100,6 +102,48 @@ class KeptOutStepsTest {
   @Test
   void evenBesideAStrangersSmallOnesThatNeverArm() {
     assertTrue(opensALargeLease(true));
+  }
+
+  @Test
+  void aStepKeepsItsHubsThoughAStrangerHasUsedUpTheirAllowance() {
+    assertTrue(isPaidAfterAStrangersFailures(false));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "room-3: a hub keeps no place for a contract that it does not lend to",
+      withExceptions = AssertionFailedError.class)
+  void andReturnsToThemAfterAHandOff() {
+    assertTrue(isPaidAfterAStrangersFailures(true));
+  }
+
+  /**
+   * The only path has two hubs, and trader 2's larger opens along it never arm. For speed, each
+   * counts as 65,536 do.
+   */
+  private static boolean isPaidAfterAStrangersFailures(boolean handedOff) {
+    int day = 16 * Scene.WINDOW;
+    var params =
+        new Params(Plan.BLOCK_MS, 40, Scene.WINDOW, 2 * day, Params.AS_MANY_AS_FIT, 1, 500);
+    var plan = new Plan(1, Plan.Weather.CALM, params, 4, 2, false, 0, 0, List.of(), List.of());
+    var schedule = new Schedule(plan, null);
+    var scene = new Scene(schedule);
+    scene.clients.ask(ALICE, new Command.CloseChannel(scene.channel(ALICE, 5).id(), ""));
+    scene.clients.ask(BOB, new Command.CloseChannel(scene.channel(BOB, 4).id(), ""));
+    var p = new PortfolioScene(scene, day, 1, plan.hubAccounts(), PortfolioDesks.AMPLE);
+    p.trade(30, PRICE);
+    if (handedOff) {
+      scene.done(scene.clients.ask(ALICE, new Command.HandOff(p.address)));
+    }
+    p.world.host(5).allowed = new Allowances(16, 20_000, 1 << 16);
+    scene.restart(5);
+    p.world.wires.gates.add(
+        letter -> letter.to() != 3 || !(letter.message() instanceof LeaseMessage));
+    for (int i = 0; i < 3; i++) {
+      scene.ended(open(schedule, 2, 3, 200_000_00));
+    }
+    p.day(PRICE * 84 / 100);
+    return p.paidTo(BOB) > 0;
   }
 
   private static boolean isPaidBeside(int trades) {

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.protocol.chain.Item;
+import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.ContractView;
 import org.keelrow.protocol.command.Event;
@@ -94,6 +95,24 @@ class StripsTest {
     runTo(2 * MONTH + 6 * WINDOW);
     assertThat(lots(strip)).containsExactly(0L, 0L, 10L);
     assertAliceGains(strip, 1_000_00 - 3_000_00 + 500_00);
+  }
+
+  @Test
+  void aMonthIsFreedThoughEveryPlaceForAnAskIsTaken() {
+    Hash strip = scene.done(offerAndApprove()).contract();
+    post(JANUARY, 2_100_00, 31);
+    runTo(MONTH - WINDOW);
+    var scope = new Ask.Scope(0, (long) LEASE * Plan.BLOCK_MS);
+    for (long gain = 0; gain < 16; gain++) {
+      scene.clients.ask(ALICE, new Command.Settle(strip, gain, scope));
+    }
+    runTo(MONTH);
+    assertThat(scene.view(BOB, strip).asks()).hasSize(16);
+
+    runTo(MONTH + 3 * WINDOW);
+
+    assertThat(lots(strip)).containsExactly(0L, 10L, 10L);
+    assertThat(scene.view(BOB, strip).stakes().total()).isEqualTo(4 * STAKE);
   }
 
   @Test

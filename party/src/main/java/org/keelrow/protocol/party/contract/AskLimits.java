@@ -71,10 +71,12 @@ final class AskLimits {
   }
 
   /**
-   * Both ends have signed a step. A change of path alone is free to its maker, so it still counts.
+   * Both ends have signed an ask's step. A change of path alone, or a step that trust approved, may
+   * have cost its maker nothing, so it still counts.
    */
   void onSigned(ContractContext c, ContractState contract, Step step) {
-    if (step.isPathOnly()) {
+    Consent consent = contract.asks.consentTo(StepId.of(step));
+    if (step.isPathOnly() || (consent != null && consent.by() == Consent.By.POLICY)) {
       return;
     }
     if (step.by() != contract.side) {

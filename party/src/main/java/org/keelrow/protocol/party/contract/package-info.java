@@ -66,5 +66,8 @@
  * week old and no end is short, it signs the same book at the latest curve, which needs no hub. The
  * other node refuses such an ask if it does not find it due. A waiver is not in the state, so each
  * end notes its curve beside the ids of the trades.
+ *
+ * <p>{@code Protection} says which steps no limit on room may refuse. A margin step that has failed
+ * goes on from the paths that it has tried, and asks its owner once only dearer ones are left.
  */
 package org.keelrow.protocol.party.contract;
