@@ -20,6 +20,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [caller-21](caller-21.md): Behind nginx, the console never followed a takeover from a copy that was down.
 - [caller-22](caller-22.md): With TLS, the command line still waited out a frozen copy.
 - [caller-23](caller-23.md): After the upgrade, the repeat of a portfolio's open was `FAILED`, and the portfolio opened.
+- [caller-24](caller-24.md): A curve that 0.9.0 had posted was `FAILED` when it was repeated on 0.10.0.
 - [chaser-1](chaser-1.md): One unfinished request keeps a machine's /ready from answering.
 - [chaser-2](chaser-2.md): The Python client sent its token in clear through the environment's proxy.
 - [chaser-3](chaser-3.md): Behind nginx, pending payments hold up a Python program's other calls.

@@ -8,4 +8,4 @@
 
 **Fix.** It is asked about every open that is not raw. It also looks at a try that is under way and has no record yet.
 
-**Test.** `OpensAcrossAnUpgradeTest`, which goes through the API.
+**Test.** `RepeatsAcrossAnUpgradeTest`, which goes through the API.

@@ -143,19 +143,19 @@ public final class PortfolioPrices {
 
   /**
    * How far each open month's price may move from a curve, either way, with neither end short. It
-   * is rounded down to a thousandth, and empty if they could all double or fall to nothing.
+   * is rounded down to a thousandth, and is at most the whole price. It is empty for no lots.
    */
   public OptionalLong callMovePpm(PortfolioState state, long curve, long height) {
     IntPredicate calls =
         move ->
             worth(state, curve, height, move).shortfalls(state.stakes()).total() > 0
                 || worth(state, curve, height, -move).shortfalls(state.stakes()).total() > 0;
-    if (!calls.test(THOUSAND)) {
+    if (state.lots().bySlot().isEmpty()) {
       return OptionalLong.empty();
     }
     int safe = 0;
     for (int step = Integer.highestOneBit(THOUSAND); step > 0; step /= 2) {
-      safe += safe + step < THOUSAND && !calls.test(safe + step) ? step : 0;
+      safe += safe + step <= THOUSAND && !calls.test(safe + step) ? step : 0;
     }
     return OptionalLong.of(safe * PortfolioTerms.MILLION / THOUSAND);
   }

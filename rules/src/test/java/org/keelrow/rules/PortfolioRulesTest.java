@@ -416,6 +416,23 @@ class PortfolioRulesTest {
         .toList();
   }
 
+  @Test
+  void stakesThatCoverAnyMoveShowTheWholePriceAndNotTheWorstCaseOfTheTerms() {
+    carryOut(trade(0, 1, PRICE));
+    PortfolioState held = PortfolioState.of(state);
+    PortfolioState rich =
+        new PortfolioState(
+            held.lots(),
+            held.cash(),
+            new Amounts(1L << 36, 1L << 36),
+            held.since(),
+            held.paid(),
+            null);
+
+    assertThat(new PortfolioPrices(TERMS, book).callMovePpm(rich, margin().curve(), book.height()))
+        .hasValue(PortfolioTerms.MILLION);
+  }
+
   private long callMovePpm() {
     return new PortfolioPrices(TERMS, book)
         .callMovePpm(PortfolioState.of(state), margin().curve(), book.height())

@@ -286,6 +286,11 @@ public final class BookCommands {
   static void requireNoDoubt(Book book) {
     if (book.getDoubtsCount() > 0) {
       throw new Failure(Failure.Exit.PARTLY, String.join("\n", book.getDoubtsList()));
+    } else if (book.getResultUnknown()
+        || book.getPortfoliosLeftOut() + book.getContractsInDoubt() > 0) {
+      throw new Failure(
+          Failure.Exit.PARTLY,
+          "These figures may be wrong or incomplete. The node will say why once it is upgraded.");
     }
   }
 

@@ -62,6 +62,16 @@ final class CurveMapping {
         (int) LocalDate.ofInstant(clock.instant(), ZoneOffset.UTC).toEpochDay());
   }
 
+  /**
+   * Release 0.9.0 gave such a period other months' prices, so its repeat looks like a new curve.
+   */
+  static boolean hasBegunPeriod(PostCurve post) {
+    YearMonth first = YearMonth.from(LocalDate.ofEpochDay(Inputs.date("date", post.getDate())));
+    return post.getPricesList().stream()
+        .map(price -> Inputs.period(price.getMonth()).all())
+        .anyMatch(all -> all.getFirst().isBefore(first) && !all.getLast().isBefore(first));
+  }
+
   private void add(CurvePrice price, String itsUnit) {
     Period period = Inputs.period(price.getMonth());
     long cents = Inputs.given("price", price.hasPrice(), price.getPrice());

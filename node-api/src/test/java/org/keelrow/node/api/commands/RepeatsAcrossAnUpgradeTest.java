@@ -5,20 +5,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.Forward;
+import org.keelrow.api.v1.PostCurve;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
+import org.keelrow.api.v1.Result.Outcome;
 import org.keelrow.node.api.ScriptedApiTestBase;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Edition;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
+import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.rules.PortfolioRules;
 
-/** A typed portfolio takes its rules from the edition in force, which can change between tries. */
+/** The same request can make another command under a later edition or release. */
 @Timeout(120)
-class OpensAcrossAnUpgradeTest extends ScriptedApiTestBase {
+class RepeatsAcrossAnUpgradeTest extends ScriptedApiTestBase {
   @Test
   void aRepeatOfASavedOpenIsTheSameCommand() {
     adopt(5);
@@ -46,6 +52,21 @@ class OpensAcrossAnUpgradeTest extends ScriptedApiTestBase {
 
     assertThat(execute("r").getId()).isEqualTo(first.getId()).isNotEmpty();
     assertThat(host.submitted).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2026-11-16, PENDING", "2026-10-16, FAILED"})
+  void aCurveThatTheLastReleaseSpreadOtherwiseIsNotCalledFailed(String date, Outcome outcome) {
+    host.script = _ -> new Reply.Failed(Refusal.REQUEST_REUSED, "another command has this id");
+    Request.Builder request = Request.newBuilder().setParty("alice").setRequestId("r");
+    PostCurve.Builder curve = request.getPostCurveBuilder().setDate(date);
+    curve.addPricesBuilder().setIndex("C5").setMonth("2026-10").setPrice(19_000);
+    curve.addPricesBuilder().setIndex("C5").setMonth("2026-Q4").setPrice(20_000);
+
+    Result result = operator.calls().execute(request.build());
+
+    assertThat(result.getCode()).isEqualTo(ErrorCode.REQUEST_REUSED);
+    assertThat(result.getOutcome()).isEqualTo(outcome);
   }
 
   private void adopt(int edition) {
