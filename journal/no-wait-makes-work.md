@@ -24,10 +24,10 @@ No message or record is new, so 0.9.0 reads all of it.
 **Costs.**
 
 - A lost proposal goes again four to eight blocks after it was sent, and not three. If its hub is late, that is up to seven blocks after the hub has caught up.
-- A lease's `HANDED_OFF` event can wait for two windows with its repayment, and not for a third of one.
+- A lease's `HANDED_OFF` event could wait for two windows with its repayment, and not for a third of one. [That was undone](bugs/late-excuse.md).
 - A node that says it is late slows opens through it, and now says so during exits.
 - A neighbour that is absent from the start is collected from after 97 blocks, as before. One that says it is late and then dies is collected from 95 to 99 blocks after its death.
-  Before, such a neighbour was taken for absent while it still answered asks. One that says so for ever gains up to two windows.
+  Before, such a neighbour was taken for absent while it still answered asks. One that said so for ever gained up to two windows, until the same fix.
 - **The cliff has moved, and is not gone.** After a window the pots' claims begin to write every lease, and after two the old repeats begin.
 
 ## Fewer versions

@@ -1,11 +1,13 @@
-# sly-3: a hub that keeps a trader's mail old can withhold its payout
-
-**Open.** No fix has been tried.
+# sly-3: a hub that kept a trader's mail old could withhold its payout
 
 **Found by** a model that tested 0.9.0 on real processes.
 
 **How it showed.** The channel was still open long after `back_by`. The money came once the mail ended.
 
-**Cause,** by reading. `Party.hasWorkFrom` takes any sender's old mail for the party's own backlog, and one branch that extends its waits has no bound.
+**Cause.** `Party.hasWorkFrom` took any sender's old mail for the party's own backlog. Mail of an hour then counted as a new sleep at every block, and mail of 22 s held `waitUntil` for ever.
 
-**Test.** `OldMailTest.evenIfThatHubKeepsTheTradersMailOld`, which is expected to fail. One ping that stays unread stands for the flood.
+**Fix.** Old mail is no absence. It puts off a wait only through `MachineContext.afterCatchingUp`, as a late agenda does, and for six hours at most. [The design](../bounded-patience.md) has the rest.
+
+**What stays.** Those six hours, which 0.9.0 documented, are not part of `back_by`.
+
+**Tests.** `OldMailTest.evenIfThatHubKeepsTheTradersMailOld` and `oldMailPutsOffTheClaimForAnUnansweredPaymentBySixHoursAtMost`. One ping that stays unread stands for the flood.

@@ -1,6 +1,7 @@
 package org.keelrow.sim;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.keelrow.sim.Scene.ALICE;
 import static org.keelrow.sim.Scene.BOB;
@@ -10,15 +11,18 @@ import static org.keelrow.sim.Scene.WINDOW;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.message.ChannelMessage;
+import org.keelrow.protocol.message.ContractMessage;
 import org.keelrow.protocol.party.core.Margins;
-import org.opentest4j.AssertionFailedError;
 
 /** Waits that depend on how far a party is behind with its mail. */
 class OldMailTest {
@@ -34,9 +38,6 @@ class OldMailTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "sly-3: old mail counts as a sleep, with no bound",
-      withExceptions = AssertionFailedError.class)
   void evenIfThatHubKeepsTheTradersMailOld() {
     assertTrue(isClosedInTime(true));
   }
@@ -49,6 +50,63 @@ class OldMailTest {
   @Test
   void soDoesABurst() {
     assertEquals(0, handedOffOf(150));
+  }
+
+  @Test
+  void soDoesABurstOfMovesOffThatHub() {
+    Route elsewhere = Route.via(List.of(PATH.getFirst(), Scene.SPARE_HUB));
+    assertEquals(0, handedOffOf(60, contract -> new Command.Reroute(contract, elsewhere)));
+  }
+
+  @Test
+  void oldMailPutsOffTheClaimForAnUnansweredPaymentBySixHoursAtMost() {
+    // Its keepers would claim too.
+    world.host(ALICE).keeperList = List.of();
+    Hash contract = scene.open(LEASE);
+    world.run(WINDOW);
+    world.wires.gates.add(
+        letter -> letter.to() != BOB || !(letter.message() instanceof ContractMessage.Propose));
+    scene.pay(ALICE, contract, 100);
+    world.run(2);
+    keepMailOld(ALICE, PATH.getFirst());
+
+    Margins margins = new Margins(world.plan.params());
+    assertFalse(world.runUntil(margins.patience(), () -> isClaimed(contract)));
+    assertTrue(world.runUntil(margins.optionWait() + WINDOW, () -> isClaimed(contract)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aHubThatIsBehindWithdrawsAloneOnlyFromANeighbourThatIsAway(boolean away) {
+    Hash contract = scene.open(LEASE);
+    world.run(WINDOW);
+    keepMailOld(HUB, BOB);
+    world.run(WINDOW);
+    // What the trader says in their channel lies in that mail.
+    world.wires.gates.add(
+        letter -> letter.from() != BOB || !(letter.message() instanceof ChannelMessage));
+    if (away) {
+      world.host(BOB).kill();
+    }
+    Hash lease = scene.view(ALICE, contract).version().lease();
+    scene.done(scene.clients.ask(ALICE, new Command.HandOff(lease)));
+
+    int channel = scene.channel(HUB, BOB).id();
+    assertEquals(
+        away, world.runUntil(6 * WINDOW, () -> world.host(HUB).withdrawnAlone(channel) > 0));
+  }
+
+  private boolean isClaimed(Hash contract) {
+    return world.chain.ledger.snapshot(List.of(ALICE)).statuses().stream()
+        .anyMatch(status -> status instanceof Status.Contract of && of.address().equals(contract));
+  }
+
+  /** One ping stays unread, and all later mail is read at once. */
+  private void keepMailOld(int party, int neighbour) {
+    Host host = world.host(party);
+    host.mailUnreadUntil = world.clock.now() + LEASE * Clock.BLOCK;
+    host.receive(neighbour, new ChannelMessage.Ping(scene.channel(party, neighbour).id(), false));
+    host.mailUnreadUntil = 0;
   }
 
   /** The promise is six hours, and six more for a node that is behind. This allows twice that. */
@@ -73,8 +131,12 @@ class OldMailTest {
   }
 
   private long handedOffOf(int settlements) {
+    return handedOffOf(settlements, contract -> new Command.Settle(contract, 0L));
+  }
+
+  private long handedOffOf(int count, Function<Hash, Command> step) {
     List<Clients.Request> opens =
-        Stream.generate(() -> scene.askToOpen(LEASE)).limit(settlements).toList();
+        Stream.generate(() -> scene.askToOpen(LEASE)).limit(count).toList();
     opens.forEach(scene::done);
     world.run(WINDOW);
     Set<Hash> handedOff = new HashSet<>();
@@ -87,8 +149,11 @@ class OldMailTest {
           }
         });
     world.host(HUB).workTicks = 300;
-    opens.forEach(open -> scene.clients.ask(ALICE, new Command.Settle(open.contract(), 0L)));
+    List<Clients.Request> steps =
+        opens.stream().map(open -> scene.clients.ask(ALICE, step.apply(open.contract()))).toList();
     world.run(20 * WINDOW);
+    assertTrue(steps.stream().allMatch(Clients.Request::hasEnded));
+    assertTrue(steps.stream().filter(Clients.Request::isDone).count() >= Math.min(count, 8));
     return handedOff.size();
   }
 }

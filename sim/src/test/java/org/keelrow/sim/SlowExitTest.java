@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.sim.SlowExit.WINDOW;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Event;
 import org.keelrow.protocol.crypto.Hash;
@@ -159,14 +162,51 @@ class SlowExitTest {
   }
 
   @Test
-  void aNeighbourThatSaysItIsLateForEverGainsAtMostTwoWindows() {
-    SlowExit exit = withANeighbourThatOnlySaysItIsLate();
-    exit.world.run(3 * WINDOW / 2);
-    assertThat(isPinged(exit)).isFalse();
-    exit.world.run(WINDOW / 2 + 1);
+  void aNeighbourThatSaysItIsLateForEverIsCollectedFromAsSoonAsOneThatIsAbsent() {
+    SlowExit absent = withANeighbourThatOnlySaysItIsLate();
+    absent.world.host(TRADER).kill();
+    long began = absent.world.height();
+    assertThat(isCollectedWithin(absent, 3 * WINDOW + WINDOW / 3)).isTrue();
 
-    assertThat(isPinged(exit)).isTrue();
-    assertThat(isCollectedWithin(exit, 3 * WINDOW + WINDOW / 6)).isTrue();
+    SlowExit exit = withANeighbourThatOnlySaysItIsLate();
+    exit.world.run(WINDOW / 2);
+    assertThat(isPinged(exit)).isFalse();
+    assertThat(isCollectedWithin(exit, absent.world.height() - began - WINDOW / 2)).isTrue();
+  }
+
+  @Test
+  void aLateNeighbourThatAnswersItsPingsIsSparedRepeatsAndIsNotCollectedFrom() {
+    SlowExit exit = withALateNeighbour(message -> !(message instanceof ChannelMessage.Ping));
+    exit.world.run(3 * WINDOW / 2);
+    assertThat(exit.letters)
+        .filteredOn(letter -> letter.to() == TRADER && letter.from() == exit.payer)
+        .noneMatch(letter -> letter.message() instanceof ChannelMessage.Propose);
+    assertThat(isCollectedWithin(exit, 4 * WINDOW)).isFalse();
+  }
+
+  @Test
+  void anEndHearsOfAHandOffInAThirdOfAWindowThoughItsHubSaysItIsLate() {
+    SlowExit exit = new SlowExit(4, 120);
+    sayOnlyThatItIsLate(exit, exit.payer, _ -> true);
+    Set<Hash> pots = new HashSet<>();
+    exit.world.chain.watchers.add(
+        block -> {
+          for (Status status : block.statuses()) {
+            if (status instanceof Status.Lease lease && lease.pot() != null) {
+              pots.add(lease.address());
+            }
+          }
+        });
+    exit.leaveTheDeadHub();
+    assertThat(exit.world.runUntil(WINDOW, () -> pots.size() == 120)).isTrue();
+    exit.world.run(WINDOW / 3 + 2);
+
+    Host end = exit.world.host(TRADER);
+    assertThat(end.events())
+        .filteredOn(event -> event.kind() == Event.Kind.HANDED_OFF)
+        .map(Event::subject)
+        .hasSameSizeAs(end.leases())
+        .doesNotHaveDuplicates();
   }
 
   @Test
@@ -190,8 +230,12 @@ class SlowExitTest {
   }
 
   private static SlowExit withANeighbourThatOnlySaysItIsLate() {
+    return withALateNeighbour(_ -> true);
+  }
+
+  private static SlowExit withALateNeighbour(Predicate<Message> withheld) {
     SlowExit exit = new SlowExit(4, 120);
-    sayOnlyThatItIsLate(exit, TRADER, _ -> true);
+    sayOnlyThatItIsLate(exit, TRADER, withheld);
     exit.leaveTheDeadHub();
     assertThat(exit.world.runUntil(WINDOW, () -> exit.isRepaid(exit.payer, exit.sender))).isTrue();
     // It would claim the pots after a window, which ends their leases' wait.

@@ -16,8 +16,9 @@
  * <h2>Credit and admission</h2>
  *
  * <p>A node begins a <i>round</i>, such as an open or a renewal, once each party on its path has
- * granted room for it, which is called <i>credit</i>. Credit is never saved, and no money depends
- * on it. A client's open, update, settlement or re-route begins anyway after 20 s in which none for
+ * granted room for it, which is called <i>credit</i>. Rounds that protect money go first, and those
+ * that end with a close have credit of their own. Credit is never saved, and no money depends on
+ * it. A client's open, update, settlement or re-route begins anyway after 20 s in which none for
  * that peer's node has been done.
  *
  * <p>A node says that it is <i>late</i> if its mail about channels and leases has waited for over a

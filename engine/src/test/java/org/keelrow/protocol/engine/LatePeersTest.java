@@ -135,8 +135,12 @@ class LatePeersTest implements Credits.Owner {
     assertThat(begun(closes)).hasSize(8);
 
     grants.remove(HUB);
-    run(2 * Credits.STUCK_BLOCKS);
-    assertThat(begun(closes)).hasSize(PLENTY);
+    List<Credit.Subject> left = new ArrayList<>(closes);
+    for (int block = 0; block < 5 * Credits.STUCK_BLOCKS; block++) {
+      left.removeAll(begun(left));
+      run(1);
+    }
+    assertThat(left).isEmpty();
   }
 
   private List<Credit.Subject> begun(List<Credit.Subject> closes) {

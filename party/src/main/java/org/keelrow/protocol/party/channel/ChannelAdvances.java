@@ -79,6 +79,9 @@ final class ChannelAdvances {
       return false;
     }
     Debtor debtor = channel.inFlight.debtor();
+    if (debtor.isPinged() && c.delays.cannotHear(channel.peer())) {
+      debtor.silentSince = c.height();
+    }
     Advances.Request request = advances.request();
     if (request != null) {
       follow(c, channel, debtor, request);

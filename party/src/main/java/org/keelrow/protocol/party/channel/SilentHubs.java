@@ -78,7 +78,8 @@ final class SilentHubs {
   }
 
   static void ping(ChannelContext c, ChannelState channel) {
-    if (channel.inFlight.pingedAt < c.height()) {
+    long last = channel.inFlight.pingedAt;
+    if (last < c.height() && !c.delays.servesPing(channel.peer(), last)) {
       channel.inFlight.pingedAt = c.height();
       c.outbox.send(channel.peer(), new ChannelMessage.Ping(channel.id(), true));
     }

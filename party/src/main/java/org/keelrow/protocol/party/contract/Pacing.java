@@ -100,8 +100,10 @@ final class Pacing {
     }
   }
 
+  /** This end can see whether a plain move protects anything. */
   private static boolean hasADeadline(ContractContext c, ContractState contract, Step move) {
-    return MarginSteps.isNobodysTrade(c, contract, move) || handOffSlot(c, contract).isPresent();
+    return (Protection.covers(c, contract, move) && !ContractSteps.isPlainMove(contract, move))
+        || handOffSlot(c, contract).isPresent();
   }
 
   private static boolean waitOrRefuse(

@@ -23,12 +23,14 @@ public final class Delays {
   private final MachineContext c;
   private long repaidAt = Long.MIN_VALUE;
   private long rushAt = Long.MIN_VALUE;
+  private boolean isLateInAnExit;
 
   Delays(MachineContext c) {
     this.c = c;
   }
 
-  public void onBlock() {
+  public void onBlock(boolean lateInAnExit) {
+    isLateInAnExit = lateInAnExit;
     rushAt = c.isRush() ? c.height() : rushAt;
   }
 
@@ -79,6 +81,44 @@ public final class Delays {
   public long silentSince(int neighbour, long since) {
     long blocks = Math.min(c.credit.blocksSilent(neighbour), c.margins.repeatWait());
     return Math.min(c.height(), Math.max(since + LEAST_BLOCKS, c.height() - blocks));
+  }
+
+  /** A late neighbour that has not been heard in a channel since this height is pinged there. */
+  public long quietSince() {
+    return c.height() - 2 * c.margins.repeatWait();
+  }
+
+  /** Its silence then counts as an absent neighbour's does, so it gains no time by being late. */
+  public long silentInChannelSince(long since) {
+    return Math.max(since + LEAST_BLOCKS, quietSince());
+  }
+
+  /** Whether a hand-off's event has waited long enough, and not for this party's own backlog. */
+  public boolean isEventDue(long since) {
+    return !isLateInAnExit && c.height() >= since + c.margins.repeatWait();
+  }
+
+  /** Whether a ping may lie unread at a late neighbour, or its answer here. */
+  public boolean servesPing(int neighbour, long sentAt) {
+    return c.height() < sentAt + c.margins.repeatWait()
+        && (c.mailWaited() > 0 || c.credit.hasSaidItIsLate(neighbour));
+  }
+
+  /** Whether the neighbour's node runs, and this one is too far behind to hear it in a channel. */
+  public boolean cannotHear(int neighbour) {
+    return c.mailWaited() > c.margins.repeatWait()
+        && c.credit.standingOf(neighbour, 0) != Credit.Standing.SILENT;
+  }
+
+  /**
+   * Whether a debt may be unpaid only because the neighbour or this node is overloaded. That
+   * excuses minutes, which is longer than the patience only on a fast clock.
+   */
+  public boolean excusesDebt(int neighbour, long since) {
+    return c.height() < since + c.margins.overloadWait()
+        && (c.credit.standingOf(neighbour, 0) == Credit.Standing.LATE
+            || c.credit.isRecovering(neighbour)
+            || cannotHear(neighbour));
   }
 
   /**

@@ -207,7 +207,12 @@ public record Margins(Params params) {
    * unclosed. Where windows are short it still outlasts the restart of a node.
    */
   public long optionWait() {
-    return Math.max(4L * window(), Math.ceilDiv(LEAST_WAIT_MS, params.blockMs()));
+    return Math.max(4L * window(), overloadWait());
+  }
+
+  /** How long an overload may last, which is no shorter on a fast clock. */
+  public long overloadWait() {
+    return Math.ceilDiv(LEAST_WAIT_MS, params.blockMs());
   }
 
   /**

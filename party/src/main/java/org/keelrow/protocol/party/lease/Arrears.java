@@ -129,11 +129,11 @@ final class Arrears {
       lease.wakeBy(due);
       return false;
     }
-    if (!mayWithdrawAlone(c, lease)) {
-      return true;
+    if (mayWithdrawAlone(c, lease)) {
+      c.port.send(new LeaseToChannel.PingWanted(channel.id()));
     }
-    c.port.send(new LeaseToChannel.PingWanted(channel.id()));
-    return isAwakeOrGoneForGood(c, lease, channel);
+    return (!mayWithdrawAlone(c, lease) || isAwakeOrGoneForGood(c, lease, channel))
+        && !isExcused(c, lease, hop, grounds);
   }
 
   /**
@@ -154,7 +154,17 @@ final class Arrears {
     return !mayAwaitTheRation(lease)
         && (!isOwedOnlyInterest(lease, hop, grounds) || refusesOrHasGone(c, lease, hop, grounds))
         && isOverdue(c, lease, hop, grounds)
-        && !(mayWithdrawAlone(c, lease) && isSpared(c, lease, hop, grounds));
+        && !(mayWithdrawAlone(c, lease) && isSpared(c, lease, hop, grounds))
+        && !isExcused(c, lease, hop, grounds);
+  }
+
+  private static boolean isExcused(LeaseContext c, LeaseState lease, int hop, Verdict grounds) {
+    long since = Math.min(lease.since(), owedSince(lease, grounds));
+    boolean excused = c.delays.excusesDebt(c.channelOf(lease, hop).peer(), since);
+    if (excused) {
+      lease.wakeBy(c.height() + c.margins.repeatWait());
+    }
+    return excused;
   }
 
   /**
@@ -286,7 +296,7 @@ final class Arrears {
                 .filter(hop -> lease.proxy(hop) != null)
                 .anyMatch(hop -> isOwedOnlyInterest(lease, hop, verdict));
     long wait = Math.max(margins.patience(), onlyInterest ? margins.params().lease() : 0);
-    long due = Math.max(decided + wait, uptime.resumedAt());
+    long due = Math.max(decided + Math.max(wait, margins.overloadWait()), uptime.resumedAt());
     // Anyone on the path can bring a closed lease's verdict, just before the wait is over.
     boolean mayComeLate =
         mayAwaitTheRation(lease)

@@ -1,0 +1,46 @@
+# Bounded patience
+
+**Problem.** Lateness was misjudged both ways. A cheat could stop a node's clocks ([sly-3](bugs/sly-3.md)) or gain time by saying that it was late ([late-excuse](bugs/late-excuse.md)).
+Honest parties that were only overloaded had their leases handed off ([brink-7](bugs/brink-7.md)) and their channels closed.
+
+## Every excuse has a bound
+
+| excuse | what it puts off | for at most |
+|---|---|---|
+| This node has old mail, or a late agenda | Any wait for others, to a window after it has caught up | Six hours |
+| The neighbour says that it is late | Repeats and pings, and no collection | Two windows |
+| This hub has old mail, and the neighbour's node answers | A lone withdrawal | As long as answering pings would |
+| Either of the last two | Closing a channel for a debt | Four minutes from when the debt arose |
+
+The last row changes nothing on the default clock, where a debtor has six hours. On the drills' clock it had 18 s, and an overload is no shorter because blocks are.
+
+| not built | why not |
+|---|---|
+| Count only the mail of the neighbour that is waited for | That neighbour is the one with a reason to keep it old. |
+| Spare a debtor for as long as it pays something | A cheat with 680 leases could pay one a window. |
+| Put the six hours into `back_by` | Every figure would double for a case that needs a flood of hours. The page on waits says so instead. |
+
+## Credit for closes
+
+A lease that backs nothing is handed off after four minutes, and keepers hold a notice for that. To wait longer for a late hub would let it earn interest at will. So the step waits, before anything is signed.
+
+| what we tried | handed off in `OldMailTest` |
+|---|---|
+| The credit that opens take | 146 of 150 settlements. A node has 64 places unasked, which was more than the hub could close in time. A hundred nodes would do the same to a real hub. |
+| Lines of their own, which begin with 8 places and grow only while used. A hub that is silent for 8 blocks has no limit. | No settlement, but 28 of 60 moves. One long turn of the hub let the whole queue in. |
+| A silent hub's places grow by half a block | 2 of 60. Places came free while their closes were still queued. |
+| **And a close keeps its place while its hub has lately been late** | **None** |
+
+Separate lines also keep a burst of settlements from holding up margin steps. On the shared lines, renewals, margin steps and moves off a leaving hub go before opens.
+
+**Costs.** Of the test's 150 settlements, 133 were refused in the second design, and the last is no more generous. Through a dead hub only eight of a node's settlements begin in the first 16 s.
+A hub that lies can hold a node to one settlement in four minutes, until the owner hands those leases off.
+
+## Honest channels under overload
+
+We ran `weekend.toml` beside `naps.toml` on four cores. A shorter run with a patch that logged channels' mail showed the causes.
+
+- The hubs' node was 75 blocks behind, and traders gave up on it after 72. They claimed for payouts and for half-signed proxies, and the one that we traced knew that its hub was late.
+- Pings were 34,000 of the 48,000 channel messages that the hubs read. Each party repeated them in every block while the first lay unread.
+- Hubs withdrew alone from traders whose answers they had not read. A hub signs nothing in a channel for the window that this takes.
+
