@@ -6,11 +6,11 @@
 
 **Cause.** A curve is known by its months' prices, and the fix of [margin-2](margin-2.md) spreads such a period in another way.
 
-**Fix.** That answer is `PENDING` for such a curve, with advice to look whether it was posted. Keeping 0.9.0's spreading just to know its digest would have kept the wrong code.
+**Fix.** For an id that the party knows, the node also tries 0.9.0's spreading, and takes it only if that is the saved request.
 
-**Test.** `RepeatsAcrossAnUpgradeTest.aCurveThatTheLastReleaseSpreadOtherwiseIsNotCalledFailed`.
+**A first fix lost.** It answered `PENDING` for such a curve, which needed none of the old arithmetic. The finder's script still failed, and rightly: a repeat is promised its first outcome.
 
-**Cost.** The repeat does not learn its first outcome. An id that really is reused for such a curve is `PENDING` too.
+**Test.** `RepeatsAcrossAnUpgradeTest.aCurveKeepsTheMonthsThatTheLastReleaseGaveIt`.
 
 **Two smaller faults** that the same model noted were fixed with it. The command line dropped a 0.9.0 node's doubts about a report (`BookCommandsTest`). And a portfolio whose stakes
 cover any move was shown with its terms' worst case, as if 4% could close it (`PortfolioRulesTest`).

@@ -369,14 +369,6 @@ public final class Commands {
               result,
               ApiError.invalid(((Command.Refuse) accepted.command()).why().detail())
                   .withholding("repeat it as it was first sent"));
-      case Reply.Failed(Refusal code, String detail, _)
-          when code == Refusal.REQUEST_REUSED
-              && accepted.command() instanceof Command.PostCurve
-              && CurveMapping.hasBegunPeriod(accepted.request().getPostCurve()) ->
-          refusals.word(
-              result,
-              new ApiError(ErrorCode.REQUEST_REUSED, detail)
-                  .withholding("see whether this curve was posted before the upgrade"));
       case Reply.Failed failed ->
           result
               .setOutcome(Result.Outcome.FAILED)

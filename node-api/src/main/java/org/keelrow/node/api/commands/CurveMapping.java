@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.api.sheet.Period;
 import org.keelrow.api.v1.CurvePrice;
 import org.keelrow.api.v1.Forward;
@@ -22,6 +23,8 @@ import org.keelrow.node.api.common.TermsMapping;
 import org.keelrow.protocol.codec.In;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Command.PostCurve.Price;
+import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.rules.IndexNames;
 import org.keelrow.rules.ForwardTerms;
 
@@ -33,12 +36,33 @@ final class CurveMapping {
   private final String unit;
   private final Map<Period, Long> quotes = new HashMap<>();
 
-  private CurveMapping(String index, String unit) {
+  /** Whether a period's price is only for its months to come, as release 0.9.0 took it. */
+  private final boolean asIn090;
+
+  private CurveMapping(String index, String unit, boolean asIn090) {
+    this.asIn090 = asIn090;
     this.index = index;
     this.unit = unit;
   }
 
   static Command.PostCurve read(PostCurve post, Clock clock) {
+    return read(post, clock, false);
+  }
+
+  /** The form in which release 0.9.0 took this request, or null if it did not. */
+  static Command.@Nullable PostCurve asTaken(Views saved, String requestId, PostCurve post) {
+    try {
+      return saved.knows(requestId)
+              && read(post, Clock.systemUTC(), true) instanceof Command.PostCurve earlier
+              && saved.outcome(requestId, Views.digestOf(earlier), Hash.ZERO) != null
+          ? earlier
+          : null;
+    } catch (ApiError _) {
+      return null;
+    }
+  }
+
+  private static Command.PostCurve read(PostCurve post, Clock clock, boolean asIn090) {
     int date = Inputs.date("date", post.getDate());
     Inputs.range("the number of prices", post.getPricesCount(), 1, Command.PostCurve.MAX_PRICES);
     Map<String, CurveMapping> byIndex = new LinkedHashMap<>();
@@ -48,7 +72,7 @@ final class CurveMapping {
       Inputs.require(price.getUnit() != Forward.Unit.HALF_DAY, "post a price for the whole DAY");
       String unit = price.hasUnit() ? TermsMapping.unit(price.getUnit()).word() : "";
       byIndex
-          .computeIfAbsent(IndexNames.key(index), _ -> new CurveMapping(index, unit))
+          .computeIfAbsent(IndexNames.key(index), _ -> new CurveMapping(index, unit, asIn090))
           .add(price, unit);
     }
     YearMonth first = YearMonth.from(LocalDate.ofEpochDay(date));
@@ -60,16 +84,6 @@ final class CurveMapping {
         prices,
         post.getConfirm(),
         (int) LocalDate.ofInstant(clock.instant(), ZoneOffset.UTC).toEpochDay());
-  }
-
-  /**
-   * Release 0.9.0 gave such a period other months' prices, so its repeat looks like a new curve.
-   */
-  static boolean hasBegunPeriod(PostCurve post) {
-    YearMonth first = YearMonth.from(LocalDate.ofEpochDay(Inputs.date("date", post.getDate())));
-    return post.getPricesList().stream()
-        .map(price -> Inputs.period(price.getMonth()).all())
-        .anyMatch(all -> all.getFirst().isBefore(first) && !all.getLast().isBefore(first));
   }
 
   private void add(CurvePrice price, String itsUnit) {
@@ -98,15 +112,16 @@ final class CurveMapping {
     Inputs.require(
         isInUse(period, first) && period.all().getLast().getYear() <= first.getYear() + MOST_YEARS,
         "%s for %s is over, or over ten years away, on the curve's date".formatted(index, period));
-    List<YearMonth> open = period.all().stream().filter(one -> !months.containsKey(one)).toList();
+    List<YearMonth> all =
+        period.all().stream().filter(one -> !asIn090 || !one.isBefore(first)).toList();
+    List<YearMonth> open = all.stream().filter(one -> !months.containsKey(one)).toList();
     if (!open.isEmpty() && open.getFirst().isBefore(first) && !open.getLast().isBefore(first)) {
       throw ApiError.invalid(
           "%s for %s takes in %s, which is over; give that month's settlement price too, or the other months in place of the period"
               .formatted(index, period, open.getFirst()));
     }
     long rest =
-        price * period.months()
-            - period.all().stream().mapToLong(month -> months.getOrDefault(month, 0L)).sum();
+        price * all.size() - all.stream().mapToLong(month -> months.getOrDefault(month, 0L)).sum();
     for (int n = 0; n < open.size(); n++) {
       long share = Math.ceilDiv(rest, open.size() - n);
       Inputs.require(

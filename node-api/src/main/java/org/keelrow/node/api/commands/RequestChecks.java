@@ -207,6 +207,12 @@ final class RequestChecks {
 
   /** A refusal that depends on the directory goes to the party, which makes it final. */
   private Command read(Request request, int account) {
+    if (request.hasPostCurve()
+        && access.isServing()
+        && CurveMapping.asTaken(savedOf(account), request.getRequestId(), request.getPostCurve())
+            instanceof Command earlier) {
+      return earlier;
+    }
     try {
       return CommandMapping.read(
           request, account, names, host.network().params(), id -> host.views(account).terms(id));

@@ -2,24 +2,22 @@ package org.keelrow.node.api.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.LocalDate;
+import java.time.YearMonth;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.Forward;
 import org.keelrow.api.v1.PostCurve;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result;
-import org.keelrow.api.v1.Result.Outcome;
 import org.keelrow.node.api.ScriptedApiTestBase;
 import org.keelrow.protocol.chain.Block;
 import org.keelrow.protocol.chain.Edition;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Command;
+import org.keelrow.protocol.command.Command.PostCurve.Price;
 import org.keelrow.protocol.command.Reply;
-import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.rules.PortfolioRules;
 
 /** The same request can make another command under a later edition or release. */
@@ -54,19 +52,26 @@ class RepeatsAcrossAnUpgradeTest extends ScriptedApiTestBase {
     assertThat(host.submitted).hasSize(1);
   }
 
-  @ParameterizedTest
-  @CsvSource({"2026-11-16, PENDING", "2026-10-16, FAILED"})
-  void aCurveThatTheLastReleaseSpreadOtherwiseIsNotCalledFailed(String date, Outcome outcome) {
-    host.script = _ -> new Reply.Failed(Refusal.REQUEST_REUSED, "another command has this id");
-    Request.Builder request = Request.newBuilder().setParty("alice").setRequestId("r");
-    PostCurve.Builder curve = request.getPostCurveBuilder().setDate(date);
+  @Test
+  void aCurveKeepsTheMonthsThatTheLastReleaseGaveIt() {
+    int date = (int) LocalDate.of(2026, 11, 16).toEpochDay();
+    List<Price> then =
+        List.of(
+            new Price("C5", "", YearMonth.of(2026, 11), 20_000),
+            new Price("C5", "", YearMonth.of(2026, 12), 20_000));
+    EarlierOpensTest.save(host, "r", new Command.PostCurve(date, then, false, date));
+
+    assertThat(pricesOfTheCurve("r")).isEqualTo(then);
+    assertThat(pricesOfTheCurve("new")).extracting(Price::value).containsExactly(20_500L, 20_500L);
+  }
+
+  private List<Price> pricesOfTheCurve(String id) {
+    Request.Builder request = Request.newBuilder().setParty("alice").setRequestId(id);
+    PostCurve.Builder curve = request.getPostCurveBuilder().setDate("2026-11-16");
     curve.addPricesBuilder().setIndex("C5").setMonth("2026-10").setPrice(19_000);
     curve.addPricesBuilder().setIndex("C5").setMonth("2026-Q4").setPrice(20_000);
-
-    Result result = operator.calls().execute(request.build());
-
-    assertThat(result.getCode()).isEqualTo(ErrorCode.REQUEST_REUSED);
-    assertThat(result.getOutcome()).isEqualTo(outcome);
+    var _ = operator.calls().execute(request.build());
+    return ((Command.PostCurve) host.submitted.remove().command()).prices();
   }
 
   private void adopt(int edition) {
