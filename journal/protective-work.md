@@ -35,10 +35,11 @@ second hub of a path counts them against the first, together with everybody's. A
 | A place for each first end, by what it borrows | One stuck contract of a desk would use up the place of its others. |
 | A place for each contract and way to the hub | **Chosen.** Each hub checks who is on its left, so only a party of that way can name it. Without it 16 of the first 40 crowded seeds missed a call. |
 
-The place passes the limits on unarmed leases, on a neighbour's costs, and the keepers' quota. It does not pass the budget, the caps, the fee reserve or the ledger's room for hand-offs, which are the owner's word or the hub's safety. So unarmed
-leases now also get only half of what the budget and caps have left, as they do of a channel.
+The place passes the limits on unarmed leases, on a neighbour's costs, and the keepers' quota. It does not pass the budget, the caps, the fee reserve or the ledger's room for hand-offs, which are the owner's word or the hub's safety. So a neighbour
+whose lease has failed now gets only half of what the budget and caps have left for unarmed ones. At first that went for every neighbour. A tester, also a model, saw that an honest burst which just fits a budget would then fail in part.
 
-**What a cheat gains.** With an armed lease of $X it can hold $2X more for a tenth of the time, and cost the hub a cent more in 48 hours for each $500, after up to four at once. Interest on $500 for that time is 16 cents at 6%. At an
+**What a cheat gains.** With an armed lease of $X it can hold $2X more, and cost the hub a cent more in 48 hours for each $500, after the first four. I thought that the ration made this a tenth of the time. The tester saw that a fresh
+contract has fresh tries, and that four at once held $8X. A place now holds one lease at a time, and a cheat that keeps opening contracts can hold $2X for as long as it pays for $X. Interest on $500 for that time is 16 cents at 6%. At an
 end it can leave 288 more asks, and as many leases, in 48 hours for each contract that the end has agreed to.
 
 **What it costs.** A hub keeps two longs in a table for each armed lease, and takes one SHA-256 whenever it counts one in or out. That was not measured. No format changed.

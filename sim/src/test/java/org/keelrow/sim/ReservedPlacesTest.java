@@ -66,6 +66,7 @@ class ReservedPlacesTest {
     assertThat(takes(SPARE_HUB, contract, STAKE, 1)).isFalse();
     assertThat(takes(ALICE, contract, 2 * STAKE + 1, 2)).isFalse();
     assertThat(takes(ALICE, contract, 2 * STAKE, 3)).isTrue();
+    assertThat(takes(ALICE, contract, STAKE, 4)).as("a second at a time").isFalse();
   }
 
   @Test
@@ -80,12 +81,23 @@ class ReservedPlacesTest {
   }
 
   @Test
-  void leasesThatNeverArmLeaveAHubOverHalfOfItsBudget() {
+  void aNeighbourWhoseLeaseHasFailedLeavesAHubOverHalfOfItsBudget() {
     scene.lend(HUB, false, 60 * STAKE, 20_000);
+    assertThat(takes(ALICE, Hash.ZERO, STAKE, 9)).isTrue();
+    world.run(2 * WINDOW);
 
     long taken = IntStream.range(0, 5).filter(n -> takes(ALICE, Hash.ZERO, 5 * STAKE, n)).count();
 
     assertThat(taken).isEqualTo(2);
+  }
+
+  @Test
+  void anyOtherMayFillItAtOnce() {
+    scene.lend(HUB, false, 120 * STAKE, 20_000);
+
+    var opens = IntStream.range(0, 60).mapToObj(_ -> scene.askToOpen(LEASE)).toList();
+
+    assertThat(opens).allMatch(open -> scene.ended(open).isDone());
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.keelrow.sim;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.keelrow.sim.PortfolioScene.PRICE;
 import static org.keelrow.sim.Scene.ALICE;
@@ -143,7 +144,7 @@ class StuckStepsTest {
   }
 
   private static long free(PortfolioScene p, int end, int hub) {
-    var channel = p.world.host(end).views().channel(p.scene.channel(end, hub).id());
+    var channel = requireNonNull(p.world.host(end).views().channel(p.scene.channel(end, hub).id()));
     return Math.min(channel.free(), channel.peerFree());
   }
 
@@ -155,13 +156,13 @@ class StuckStepsTest {
         .extracting(Event::amount)
         .containsExactly(price);
     assertThat(p.events(ALICE, Event.Kind.MARGIN_CALL)).hasSize(1);
-    assertThat(p.view(ALICE).price().askedPpm()).isEqualTo(price);
+    assertThat(requireNonNull(p.view(ALICE).price()).askedPpm()).isEqualTo(price);
     assertThat(p.view(ALICE).blocked()).contains("the hubs ask");
     assertThat(p.view(BOB).blocked()).contains("the hubs ask");
 
     long since = p.state().since();
     p.scene.done(p.scene.clients.ask(ALICE, new Command.AcceptRate(p.address, price)));
     assertThat(p.world.runUntil(DAY / 4, () -> p.state().since() > since)).isTrue();
-    assertThat(p.view(ALICE).price().askedPpm()).isZero();
+    assertThat(requireNonNull(p.view(ALICE).price()).askedPpm()).isZero();
   }
 }

@@ -2,6 +2,8 @@ package org.keelrow.protocol.party.lease;
 
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
 import java.util.Map;
 import org.keelrow.protocol.codec.Out;
@@ -21,6 +23,8 @@ final class Successors {
   private final Long2LongMap lent = new Long2LongOpenHashMap(0);
   private final ReservedPlaces places = new ReservedPlaces();
 
+  private final LongSet held = new LongOpenHashSet(0);
+
   /** The leases that hold a place, and the blocks for which each has put it to rest. */
   private final Map<Hash, Long> trying = new HashMap<>();
 
@@ -39,7 +43,7 @@ final class Successors {
   boolean admit(LeaseContext c, LeaseState lease) {
     long place = placeOf(lease);
     long fees = c.totals.unpaid.feesEarnedBy(lent.get(place));
-    if (fees == 0 || lease.terms.total() > MOST_GROWTH * lent.get(place)) {
+    if (fees == 0 || held.contains(place) || lease.terms.total() > MOST_GROWTH * lent.get(place)) {
       return false;
     }
     // Each try that fails may cost the hub a fee.
@@ -48,16 +52,19 @@ final class Successors {
     if (!places.take(place, c.height(), blocks, (int) Math.min(fees, ReservedPlaces.AT_ONCE))) {
       return false;
     }
+    held.add(place);
     trying.put(lease.address, blocks);
     return true;
   }
 
   /** One that has armed costs only its record, unless records are what the hub lacks room for. */
   void decided(LeaseContext c, LeaseState lease) {
-    if (trying.remove(lease.address) instanceof Long blocks
-        && lease.isArmed()
-        && !c.overQuota.getAsBoolean()) {
-      places.giveBack(placeOf(lease), blocks - Math.ceilDiv(blocks, UnpaidWork.PARTS_PER_FEE));
+    if (trying.remove(lease.address) instanceof Long blocks) {
+      long place = placeOf(lease);
+      held.remove(place);
+      if (lease.isArmed() && !c.overQuota.getAsBoolean()) {
+        places.giveBack(place, blocks - Math.ceilDiv(blocks, UnpaidWork.PARTS_PER_FEE));
+      }
     }
   }
 

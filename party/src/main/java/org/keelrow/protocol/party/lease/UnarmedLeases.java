@@ -93,7 +93,8 @@ final class UnarmedLeases {
                 .getOrDefault(flow.channel, Amounts.NONE)
                 .minus(failing ? Amounts.NONE : stakesOfTheFailing(c, flow.channel));
     if (!halfOfWhatIsFree(c, lease).covers(taken.plus(lease.terms.stakes()))
-        || !LockGate.leavesHalf(c, lease, askedBy(flow.from) + total, own.total() + total)) {
+        || (failing
+            && !LockGate.leavesHalf(c, lease, askedBy(flow.from) + total, own.total() + total))) {
       // A neighbour that is a hub brings strangers' leases, so smaller ones must not keep this out.
       Refusal.OVERLOADED.unless(
           total > own.total()
