@@ -119,6 +119,28 @@ All four keepers had a fiftieth of a core each, and 6,000 updates a second were 
 Work done counts all that was begun in those 30 s. We had expected a collapse, and there was none. **Recovery in 5 s is still missed,** though such keepers took a second or two for an update even at 300 a second.
 About 5,000 updates stay inside the parties, and a keeper that is silent for 2 s no longer counts as a quorum's member, which ends the throttle.
 
+### Swamped by opens
+
+With opens in the load, the same keepers did not recover for 40 s. Four shared 0.12 of a core, and got 4,000 marks and 300 opens a second for 30 s, and then 100 marks a second.
+Their collections were blamed, but one keeper's log showed none over 0.4 s. The keepers were simply still at work: the nodes had refused 362 of 9,134 opens, and owed the rest.
+
+Opens have a window, and a queue that refuses. Both were kept for each party, peer and named path. The drill names its hubs, as a desk may, so no window filled and no queue grew.
+An open that has begun cannot be refused, and it then kept the marks out.
+
+**Choice.** An engine whose keepers were swamped in the last 5 s has at most 128 opens under way. Opens for one node are measured together, whatever hubs they name, so their queue is seen to grow.
+Each path still has its own queue and window, so a dead hub holds up no other.
+
+| once each, on three cores | marks a second in the overload | opens refused | marks done in the 5 s from 0, 5, 15 and 30 s after it | their p50, s |
+|---|---|---|---|---|
+| Before | 566 | 362 | 0%, 30%, 12%, 40% | none, 10, 17, 7 |
+| [Commands get back in only as others end, and a crowd of parties shares one window](alternatives/slow-return-after-swamping.patch) | 526 | 126 | 6%, 9%, 8%, 6% | 25, 20, 11, 10 |
+| **Now** | 1,578 | 7,992 | 96%, 100%, 100%, 100% | 2.3, 1.1, 0.8, 1.0 |
+
+Before the overload the p50 was 0.6 to 0.8 s. The losing patch was our first guess, that the queues rush back in whenever the keepers catch up. Its window was still one for each path.
+The two halves of the choice were not run apart. The first row's build also lacked that day's other changes to admission.
+
+**Cost.** While the keepers are swamped, 128 opens that wait for an approval hold back all others, for a third of a window at most.
+
 ### A bystander
 
 A node of six traders had a fifth of a core, and was offered 5,000 updates a second, nearly all between two members. That is about eight times what it did. A client of a quiet party marked one contract, ten times a second at most.

@@ -2,6 +2,7 @@ package org.keelrow.protocol.engine;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -9,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
@@ -25,6 +27,12 @@ import org.keelrow.protocol.rules.Refusal;
  */
 final class Admission {
   private static final long RETRY_MS = 1000;
+
+  /** An open costs the keepers about ten marks, and one that has begun cannot be refused. */
+  private static final int MOST_OPENS_WHEN_SWAMPED = 128;
+
+  /** Saves come in waves, so one quick one does not show that the keepers have room. */
+  private static final long SWAMPED_NANOS = Duration.ofSeconds(5).toNanos();
 
   private static final Reply REFUSED =
       Reply.Failed.untaken("this node, the other end or a hub has more than it can do", RETRY_MS);
@@ -82,6 +90,8 @@ final class Admission {
 
   private long height;
   private long nanos;
+  private int opensUnderWay;
+  private @Nullable Long swampedAt;
 
   Admission(Params params, Owner owner) {
     this.params = params;
@@ -90,6 +100,11 @@ final class Admission {
 
   void onTime(long now) {
     nanos = now;
+  }
+
+  /** The engine's keepers cannot save as fast as it writes. */
+  void onSwamped() {
+    swampedAt = nanos;
   }
 
   void add(Client client, Flow.Kind kind, int peer, Request request) {
@@ -147,6 +162,7 @@ final class Admission {
       shorten(flow);
     }
     if (flow.key.kind() == Flow.Kind.OPEN) {
+      opensUnderWay--;
       offer(flow);
     }
   }
@@ -196,8 +212,10 @@ final class Admission {
                 key -> new Flow(key, client, laneOf(key))));
   }
 
+  /** Opens that name their hubs are measured together too, since few may name the same. */
   private Lane laneOf(Flow.Key key) {
-    return lanes.computeIfAbsent(key, _ -> new Lane(new Pressure(params)));
+    return lanes.computeIfAbsent(
+        new Flow.Key(key.kind(), key.peer(), List.of()), _ -> new Lane(new Pressure(params)));
   }
 
   private void offer(Flow flow) {
@@ -227,12 +245,13 @@ final class Admission {
       flow.movedAt = height;
       return false;
     }
+    boolean isOpen = flow.key.kind() == Flow.Kind.OPEN;
     long stalledBy = height - params.window() / 3;
     long latest = Long.MAX_VALUE;
     if (flow.movedAt <= stalledBy) {
       latest = flow.lane.movedAt <= stalledBy ? height : latest;
       flow.stalled = flow.underWay + 1;
-    } else if (!flow.hasRoom()) {
+    } else if (!flow.hasRoom() || (isOpen && mustOpensWait())) {
       return false;
     }
     byTicket.put(order.ticket(), flow);
@@ -245,12 +264,19 @@ final class Admission {
         };
     if (mayBegin) {
       flow.underWay++;
+      opensUnderWay += isOpen ? 1 : 0;
       flow.removeFirst();
       Request request = order.request();
       Command command = new Waited(params, order.arrivedAt(), height).applyTo(request.command());
       owner.begin(client.account, request.ticket(), request.id(), command);
     }
     return mayBegin;
+  }
+
+  private boolean mustOpensWait() {
+    return opensUnderWay >= MOST_OPENS_WHEN_SWAMPED
+        && swampedAt != null
+        && nanos - swampedAt < SWAMPED_NANOS;
   }
 
   private boolean isDisplaced(Request request) {

@@ -1,8 +1,9 @@
 package org.keelrow.protocol.engine;
 
 /**
- * The {@link Flow}s of all an engine's parties that have one key. They wait for the same node, so
- * they are measured together: among thousands of parties no one flow would show an overload.
+ * The {@link Flow}s of all an engine's parties that have one kind and peer. They wait for the same
+ * node, so they are measured together: among thousands of parties no one flow would show an
+ * overload.
  */
 final class Lane {
   final Pressure pressure;

@@ -222,6 +222,36 @@ class AdmissionTest {
   }
 
   @Test
+  void whileTheKeepersAreSwampedFewOpensBeginOnHoweverManyPaths() {
+    room = Integer.MAX_VALUE;
+    capacity = 0;
+    admission.onSwamped();
+    for (int open = 0; open < 200; open++) {
+      addOpenOnANewPath(10 + open % 10);
+    }
+    add(quiet, 1);
+    run(4, () -> 0);
+    assertThat(underWay).hasSize(128 + 1);
+
+    run(4, () -> 0);
+    assertThat(underWay).hasSize(200 + 1);
+  }
+
+  @Test
+  void anOverloadOfOpensIsRefusedOnHoweverManyPaths() {
+    capacity = room = 2;
+    run(
+        30,
+        () -> {
+          for (int open = 0; open < 10; open++) {
+            addOpenOnANewPath(3);
+          }
+          return 0;
+        });
+    assertThat(tickets - done.size() - refused.size()).isLessThan(100);
+  }
+
+  @Test
   void whatStillWaitsWhenItsTokenIsRevokedIsRefused() {
     for (int i = 0; i < 200; i++) {
       admission.add(busy, Flow.Kind.CHANGE, 3, request(MARK));
@@ -295,6 +325,12 @@ class AdmissionTest {
     for (int i = 0; i < count; i++) {
       admission.add(client, Flow.Kind.LOCAL, 0, request(MARK));
     }
+  }
+
+  private void addOpenOnANewPath(int peer) {
+    Route route = Route.via(List.of(1000 + (int) tickets));
+    var open = new Command.Open(peer, "rules", Blob.EMPTY, "", route, Ask.Scope.USUAL, true, 7);
+    admission.add(busy, Flow.Kind.OPEN, peer, request(open));
   }
 
   private void run(int seconds, IntSupplier aTick) {
