@@ -84,7 +84,7 @@ Shares are up to the 90%. The first column's are of the median machine, and the 
 We cannot tell from two sets of machines whether the later changes made that slow machine better or worse. The typical node finished 1.4 s sooner, about as much as the last pot came sooner.
 
 **The power cut cost more than in 0.9.0's run.** The four traders' nodes served again after 26 to 42 s and 21 to 53 s, against 20 to 31, and 74,227 and 105,292 updates failed around it, against 45,393. One spent 12 s on its
-API, 7 on its keepers and 17 on loading. We did not find whether that is the machines or this release's checks at a start.
+API, 7 on its keepers and 17 on loading. [Later timings](node-restarts.md) on one machine found the two releases about equal.
 
 ## What stands in the way
 

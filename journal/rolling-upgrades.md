@@ -121,7 +121,7 @@ The rest is the product's. A node with two parties was restarted with `down` and
 | Two | 7.9, 8.1 and 6.8 s |
 
 So one core misses 10 s even when it has nothing else to do. An open that was arming can wait twice as long as the restart, since its offer is repeated at doubling waits. In the test that is
-12 or 20 s after it began, which may be the 19 s above. Repeating the offer as soon as the silent party answers would cure that, and is not built. Nor was a restart timed with a cache from `keelrow train`.
+12 or 20 s after it began, which may be the 19 s above. Repeating the offer as soon as the silent party answers would cure that, and is not built. A restart with a cache from `keelrow train` was [timed later](node-restarts.md).
 
 ## From 0.8.0, checked for the release
 

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
@@ -55,12 +56,13 @@ record MissedPostings(
     running.forEach(account -> wanted.add(new After(account, height)));
     List<Integer> firstStarts = new ArrayList<>();
     for (Setup party : starting) {
-      if (Journal.isEmpty(party.store(), party.account())) {
+      OptionalLong booked = Journal.bookedThrough(party.store(), party.account());
+      if (booked.isPresent()) {
+        wanted.add(new After(party.account(), booked.getAsLong()));
+      } else if (Journal.isEmpty(party.store(), party.account())) {
         firstStarts.add(party.account());
         wanted.add(new After(party.account(), 0));
       }
-      Journal.bookedThrough(party.store(), party.account())
-          .ifPresent(last -> wanted.add(new After(party.account(), last)));
     }
     Map<Integer, List<Posting>> found = new HashMap<>();
     running.forEach(account -> found.put(account, UNKNOWN));

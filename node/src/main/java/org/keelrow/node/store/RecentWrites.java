@@ -65,7 +65,7 @@ final class RecentWrites {
   /** Visits all whose keys start with the prefix, and maybe others. */
   void visit(byte[] prefix, Consumer<Digested> visitor) {
     if (prefix.length < Integer.BYTES) {
-      all().forEach(visitor);
+      byKey.values().forEach(entry -> visitor.accept(entry.last));
     } else {
       visit(chainOf(prefix), visitor);
     }
