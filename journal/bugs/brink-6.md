@@ -24,7 +24,10 @@ One that does not fit is made again with only its own days, and sums each contra
 
 **Test.** `LongHistoryTest` takes every `Get` and `List` call from the schema, and weighs the live heap while it reads 480,000 events. The old `GetBook` kept 61 MB there, against a limit of 18. `KeptBookTest` and
 `ReportRoomTest` cover the merging and the refusals. We also compared the old code once with both forms of the new, on 3,476 random queries over 40 random histories of a hundred days. Every field was equal.
-Those histories have only events, so live records were compared on a real node.
+Those histories have only events. On a real node with 394 live and 1,000 settled forwards, four forms of the book were equal too. Its 32 portfolios had netted to nothing, so they proved little.
+
+**On real processes.** The run that showed the bug now gets its answer in 0.8 s. That smaller node, with a heap of 384 MB, took 25 kinds of query from each of five tokens and eight commands all at once. Each was answered
+within 10 s, or refused as it would be alone. No real node had a book of tens of thousands of live forwards, and the console was not opened, though its calls were made.
 
 **Cost.** A day before the last 45 reads the portfolios' events again, where it used to be a look-up. A book whose live contracts need over a quarter of the heap is now refused, though a quiet node might have answered.
 So is one by `BOOK` whose blotter has that many labelled rows, at 88 bytes each. The sizes are estimates.
