@@ -207,6 +207,10 @@ is a measurement, investigation or review, which decides no design.
 - [short-waits](short-waits.md): What shorter waits cost in CPU. **Replaced** by [engine](engine.md) and [commit-pace](commit-pace.md).
 - [disk-stalls](disk-stalls.md): Tracing the slowest updates to the disk. **Record.**
 - [bursts](bursts.md): The bursts behind four missed goals. **Partly replaced** by [engine](engine.md).
+- [protective-work](protective-work.md): A place for each contract's own steps, at both ends and at its hubs. **Current.**
+- [steps-before-marks](steps-before-marks.md): One definition of urgency for a node's limits, and margin steps that displace marks. **Current.**
+- [bounded-patience](bounded-patience.md): Lateness is neither blamed wrongly nor an excuse for ever. **Current.**
+- [node-restarts](node-restarts.md): A node's restart on one core, against 0.9.0's. **Record.**
 - [overload](overload.md): Where a backlog should wait. **Current.**
 - [slow-hubs](slow-hubs.md): Pacing opens through a slow hub. **Replaced** by [credits](credits.md).
 - [month-end](month-end.md): Settling 600,000 contracts that mature together. **Partly replaced** by [credits](credits.md).

@@ -59,6 +59,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [known9-11](known9-11.md): `portfolio open` stated twice the move that can bring a call.
 - [known9-16](known9-16.md): An approver was told `DONE` for a settlement that had expired.
 - [known9-18](known9-18.md): A slow switchover reported failure, and `status` misread its census.
+- [late-excuse](late-excuse.md): A neighbour that said it was late put off a hub's collection.
 - [logbook-1](logbook-1.md): A revoked approver's word still made a token.
 - [logbook-2](logbook-2.md): After 50,000 small payments every cent needed a second approval.
 - [logbook-3](logbook-3.md): With a standby's address, an async call from a callback stops the Java client.
@@ -106,6 +107,9 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [retrier-2](retrier-2.md): The audit trail named whoever repeated a revoked approver's request.
 - [retrier-3](retrier-3.md): A payment that a restart had lost could not be rejected.
 - [retrier-4](retrier-4.md): Going back to 0.9.0 could lift the day's amount.
+- [room-1](room-1.md): A margin step that needed a higher price did not ask its owner.
+- [room-2](room-2.md): A margin step tried the same full paths again and again.
+- [room-3](room-3.md): A stranger can keep a margin step off hubs that do not lend to its contract.
 - [screen-1](screen-1.md): The desk did not show a margin call.
 - [screen-2](screen-2.md): An approver was told "done" of a payment that failed.
 - [screen-3](screen-3.md): Only four of six curves were drawn.
