@@ -184,6 +184,24 @@ class SlowExitTest {
     assertThat(isCollectedWithin(exit, 4 * WINDOW)).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {WINDOW / 2, WINDOW - 3})
+  void norIsOneThatTakesLessThanAWindowToAnswer(int blocks) {
+    SlowExit exit = new SlowExit(4, 120);
+    Wires wires = exit.world.wires;
+    wires.gates.add(
+        letter -> {
+          if (letter.from() == TRADER && letter.message() instanceof ChannelMessage.Ping) {
+            exit.world.clock.after(blocks * Clock.BLOCK, () -> wires.deliver(letter));
+          }
+          return true;
+        });
+    sayOnlyThatItIsLate(exit, TRADER, _ -> true);
+    exit.leaveTheDeadHub();
+
+    assertThat(isCollectedWithin(exit, 5 * WINDOW)).isFalse();
+  }
+
   @Test
   void anEndHearsOfAHandOffInAThirdOfAWindowThoughItsHubSaysItIsLate() {
     SlowExit exit = new SlowExit(4, 120);

@@ -182,7 +182,6 @@ class LatePeersTest implements Credits.Owner {
 
     answersPings = false;
     assertThat(standings(11)).endsWith(Credit.Standing.SILENT);
-    assertThat(account.blocksSilent(END)).isGreaterThanOrEqualTo(10);
   }
 
   @Test

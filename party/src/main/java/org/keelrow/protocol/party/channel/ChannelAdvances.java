@@ -26,11 +26,11 @@ final class ChannelAdvances {
   private ChannelAdvances() {}
 
   /** The neighbour is pinged until it answers. It may have been silent since an earlier height. */
-  static void onOwed(ChannelContext c, ChannelState channel, long silentSince) {
+  static void onOwed(ChannelContext c, ChannelState channel, long since) {
     Debtor debtor = channel.inFlight.debtor();
     debtor.owedAt = c.height();
     long heard = c.lastHeard.getOrDefault(channel.peer(), 0L);
-    debtor.silentSince = Math.min(debtor.silentSince, Math.max(silentSince, heard));
+    debtor.silentSince = Math.min(debtor.silentSince, c.delays.silentSince(since, heard));
     c.busy.add(channel);
   }
 

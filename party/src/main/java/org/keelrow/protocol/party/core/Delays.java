@@ -74,23 +74,18 @@ public final class Delays {
     };
   }
 
-  /**
-   * Since when a neighbour has answered no ask, as far as that may have held up a repayment. It has
-   * been pinged with those asks, so one that is away gains no time by the wait.
-   */
-  public long silentSince(int neighbour, long since) {
-    long blocks = Math.min(c.credit.blocksSilent(neighbour), c.margins.repeatWait());
-    return Math.min(c.height(), Math.max(since + LEAST_BLOCKS, c.height() - blocks));
-  }
-
   /** A late neighbour that has not been heard in a channel since this height is pinged there. */
   public long quietSince() {
     return c.height() - 2 * c.margins.repeatWait();
   }
 
-  /** Its silence then counts as an absent neighbour's does, so it gains no time by being late. */
-  public long silentInChannelSince(long since) {
-    return Math.max(since + LEAST_BLOCKS, quietSince());
+  /**
+   * From when its silence counts, if it is pinged now for a payout that it has owed since a height.
+   * One that has never answered gains no time by the wait, and one that has gets a whole window.
+   */
+  public long silentSince(long owedSince, long heardAt) {
+    long due = owedSince + LEAST_BLOCKS;
+    return heardAt >= due ? c.height() : Math.clamp(due, quietSince(), c.height());
   }
 
   /** Whether a hand-off's event has waited long enough, and not for this party's own backlog. */

@@ -60,11 +60,8 @@ final class Arrears {
       LeaseContext c, LeaseState lease, int hop, Verdict grounds, boolean repeat) {
     ChannelFacts channel = c.channelOf(lease, hop);
     if (repeat && isOwed(lease, hop, grounds)) {
-      long silentSince =
-          lease.inFlight.repaying
-              ? c.delays.silentSince(channel.peer(), lease.since())
-              : c.height();
-      c.port.send(new LeaseToChannel.PayoutOwed(channel.id(), silentSince));
+      long since = lease.inFlight.repaying ? lease.since() : c.height();
+      c.port.send(new LeaseToChannel.PayoutOwed(channel.id(), since));
       if (!isAway(c, channel)) {
         lease.wakeBy(channel.awayFrom(c.resumedAt(), c.margins.window()));
       }

@@ -26,9 +26,9 @@ public sealed interface LeaseToChannel {
   /**
    * The neighbour owes this hub a payout, and has not made it at once.
    *
-   * @param silentSince the present height, unless it has left its node's asks unanswered since then
+   * @param since the present height, or when a repayment that has waited its turn began to
    */
-  record PayoutOwed(int channel, long silentSince) implements LeaseToChannel {}
+  record PayoutOwed(int channel, long since) implements LeaseToChannel {}
 
   /**
    * The neighbour is away, and the ledger has the verdict for this proxy.
