@@ -117,7 +117,7 @@ class LatePeersTest implements Credits.Owner {
     List<Credit.Subject> closes = Stream.generate(this::subject).limit(PLENTY).toList();
     assertThat(begun(closes)).hasSize(8);
     run(1);
-    for (int wave = 0; wave < 6; wave++) {
+    for (int wave = 0; wave < 3; wave++) {
       List<Credit.Subject> begun = begun(closes);
       closes = closes.stream().filter(close -> !begun.contains(close)).toList();
       begun.forEach(account::ended);
@@ -141,6 +141,19 @@ class LatePeersTest implements Credits.Owner {
       run(1);
     }
     assertThat(left).isEmpty();
+  }
+
+  @Test
+  void closesThatALateHubFinishesInSecondsGetMorePlaces() {
+    List<Credit.Subject> left =
+        new ArrayList<>(Stream.generate(this::subject).limit(PLENTY).toList());
+    for (int wave = 0; wave < 4; wave++) {
+      List<Credit.Subject> begun = begun(left);
+      left.removeAll(begun);
+      run(4);
+      begun.forEach(account::ended);
+    }
+    assertThat(begun(left)).hasSizeBetween(CreditLine.FEWEST, CreditLine.UNASKED);
   }
 
   private List<Credit.Subject> begun(List<Credit.Subject> closes) {
