@@ -296,7 +296,7 @@ final class ContractMoves {
         }
       } else if (contract.routing.attempts() == 0
           && (contract.margining.failures() == 0
-              || MovePaths.untried(c, contract, stakes).noneMatch(price -> price <= limit))) {
+              || !MovePaths.hasUntried(c, contract, limit, stakes))) {
         // The tries of a margin step that has failed go on to other paths, while there are any.
         c.pathFailures.forget(contract.address);
       }

@@ -172,7 +172,8 @@ final class HubPrices {
       return; // It is outdated, and the next will tell.
     }
     long least = MovePaths.find(c, contract, stakes).mapToLong(c::publishedRate).min().orElse(0);
-    if (least > limit(c, contract)) {
+    long limit = limit(c, contract);
+    if (least > limit && !MovePaths.hasUntried(c, contract, limit, stakes)) {
       askOwner(c, contract, least);
     }
   }

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.doc.Amounts;
@@ -26,12 +25,12 @@ final class MovePaths {
    * all its hubs, or else at least one.
    */
   static Stream<List<Integer>> find(ContractContext c, ContractState contract, Amounts stakes) {
-    return find(c, contract, stakes, _ -> false);
+    return find(c, contract, stakes, Long.MAX_VALUE, _ -> false);
   }
 
-  /** The same, but a new path has none of the barred hubs. */
+  /** The same within a price, and a new path has none of the barred hubs. */
   private static Stream<List<Integer>> find(
-      ContractContext c, ContractState contract, Amounts stakes, IntPredicate barred) {
+      ContractContext c, ContractState contract, Amounts stakes, long limit, IntPredicate barred) {
     LeaseFacts backing =
         contract.isOpened() ? c.port.lease(contract.versions.held().lease()) : null;
     List<Integer> old = backing == null ? List.of() : backing.hubs();
@@ -51,11 +50,12 @@ final class MovePaths {
       shunned.add(List.of());
     }
     Stream<List<Integer>> others =
-        shunned.stream().flatMap(shun -> without(c, contract, stakes, barred.or(shun::contains)));
+        shunned.stream()
+            .flatMap(shun -> without(c, contract, stakes, limit, barred.or(shun::contains)));
     // Stream.concat would make each of the searches before it gave the first.
     return Stream.of(stays ? Stream.of(old) : Stream.<List<Integer>>empty(), others)
         .flatMap(paths -> paths)
-        .filter(hubs -> !hubs.isEmpty());
+        .filter(hubs -> !hubs.isEmpty() && c.publishedRate(hubs) <= limit);
   }
 
   /**
@@ -64,11 +64,7 @@ final class MovePaths {
    */
   static List<Integer> best(ContractContext c, ContractState contract, long limit, Amounts stakes) {
     return answering(c, contract, limit, stakes)
-        .or(
-            () ->
-                find(c, contract, stakes)
-                    .filter(hubs -> c.publishedRate(hubs) <= limit)
-                    .findFirst())
+        .or(() -> find(c, contract, stakes, limit, _ -> false).findFirst())
         .or(() -> find(c, contract, stakes).findFirst())
         .orElseGet(() -> lastResort(c, contract, stakes));
   }
@@ -76,17 +72,14 @@ final class MovePaths {
   /** The best path within a price on which no hub is known to be silent. */
   static Optional<List<Integer>> answering(
       ContractContext c, ContractState contract, long limit, Amounts stakes) {
-    return find(c, contract, stakes, c.credit::isSilent)
-        .filter(
-            hubs -> hubs.stream().noneMatch(c.credit::isSilent) && c.publishedRate(hubs) <= limit)
+    return find(c, contract, stakes, limit, c.credit::isSilent)
+        .filter(hubs -> hubs.stream().noneMatch(c.credit::isSilent))
         .findFirst();
   }
 
-  /** The prices of the best paths that the contract has not tried lately. */
-  static LongStream untried(ContractContext c, ContractState contract, Amounts stakes) {
-    return without(c, contract, stakes, _ -> false)
-        .filter(hubs -> !hubs.isEmpty())
-        .mapToLong(c::publishedRate);
+  /** Whether there is a path within the price that the contract has not tried lately. */
+  static boolean hasUntried(ContractContext c, ContractState contract, long limit, Amounts stakes) {
+    return without(c, contract, stakes, limit, _ -> false).anyMatch(hubs -> !hubs.isEmpty());
   }
 
   /**
@@ -138,7 +131,7 @@ final class MovePaths {
   }
 
   private static Stream<List<Integer>> without(
-      ContractContext c, ContractState contract, Amounts stakes, IntPredicate shunned) {
+      ContractContext c, ContractState contract, Amounts stakes, long limit, IntPredicate shunned) {
     return c.pathFailures.untried(
         c.height(),
         c.margins.window(),
@@ -156,6 +149,7 @@ final class MovePaths {
                     contract.peer(),
                     stakes,
                     c.policy().trading().maxRatePpm(),
+                    limit,
                     hub -> shunned.test(hub) || contract.routing.declinedBy().contains(hub),
                     hub -> !tooTight.contains(hub) && hasRoomWith(c, hub, stakes),
                     doubts);

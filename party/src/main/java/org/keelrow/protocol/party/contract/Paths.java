@@ -98,6 +98,7 @@ public final class Paths {
         to,
         stakes,
         maxRatePpm,
+        Long.MAX_VALUE,
         avoid,
         mayBeFirst,
         (_, hub) -> doubted.test(hub) ? 1 : 0);
@@ -107,6 +108,8 @@ public final class Paths {
    * The same for a party that knows which first hubs it has room with, and what has failed. It is
    * an A* search, since most hubs may be joined, and after an exit thousands look for a path at
    * once.
+   *
+   * @param mostPpm what the hubs may charge together
    */
   static List<Integer> cheapest(
       Directory directory,
@@ -114,6 +117,7 @@ public final class Paths {
       int to,
       Amounts stakes,
       long maxRatePpm,
+      long mostPpm,
       IntPredicate avoid,
       IntPredicate mayBeFirst,
       Doubts doubts) {
@@ -129,6 +133,7 @@ public final class Paths {
                         && !avoid.test(hub));
     Map<Integer, Cost> lastHops = new HashMap<>();
     Cost leastToGo = null;
+    long lowestLastRate = Long.MAX_VALUE;
     for (Map.Entry<Integer, Integer> link : directory.hubNeighbours(to).entrySet()) {
       int hub = link.getKey();
       if (holding(directory, link.getValue(), stakes) instanceof Status.Channel home
@@ -136,6 +141,7 @@ public final class Paths {
           && isUsable.test(hub)) {
         Cost hop = Cost.NONE.plus(!doubts.trustDeposits() || isFunded(home, hub, stakes), 0, 0);
         lastHops.put(hub, hop);
+        lowestLastRate = Math.min(lowestLastRate, offer.ratePpm());
         Cost via = hop.plus(true, doubts.about(ANYONE, hub), offer.ratePpm());
         leastToGo = leastToGo == null || via.compareTo(leastToGo) < 0 ? via : leastToGo;
       }
@@ -168,11 +174,13 @@ public final class Paths {
               last == from || !doubts.trustDeposits() || isFunded(channel, last, stakes);
           Cost cost = partial.cost.plus(funded, doubts.about(last, hub), offer.ratePpm());
           List<Partial> rivals = reached.computeIfAbsent(hub, _ -> new ArrayList<>());
-          if (!isBeaten(cost, partial.hubs.size() + 1, rivals)) {
+          if (cost.ratePpm <= mostPpm && !isBeaten(cost, partial.hubs.size() + 1, rivals)) {
             List<Integer> hubs = new ArrayList<>(partial.hubs);
             hubs.add(hub);
             rivals.add(new Partial(cost, cost.plus(leastToGo), hubs, false));
-            queue.add(rivals.getLast());
+            if (cost.ratePpm + lowestLastRate <= mostPpm) {
+              queue.add(rivals.getLast());
+            }
             if (lastHops.get(hub) instanceof Cost hop) {
               queue.add(new Partial(cost.plus(hop), cost.plus(hop), hubs, true));
             }
@@ -187,10 +195,15 @@ public final class Paths {
     return offer != null && offer.lends(stakes.total()) && offer.ratePpm() <= maxRatePpm;
   }
 
-  /** A dearer way to a hub counts if it is shorter, since it may go on where others cannot. */
+  /**
+   * A worse way to a hub counts if it is shorter or cheaper, since it may go on where others
+   * cannot.
+   */
   private static boolean isBeaten(Cost cost, int length, List<Partial> rivals) {
     for (Partial rival : rivals) {
-      if (rival.hubs.size() <= length && rival.cost.compareTo(cost) <= 0) {
+      if (rival.hubs.size() <= length
+          && rival.cost.ratePpm <= cost.ratePpm
+          && rival.cost.compareTo(cost) <= 0) {
         return true;
       }
     }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -135,6 +136,27 @@ class PathsTest {
 
     assertThat(costOf(path, rates)).isEqualTo(leastCost(List.of(), rates, 2));
     assertThat(looks).hasValueLessThan(1000);
+  }
+
+  @Test
+  void aDearPathWithNoDoubtsHidesNoneWithinThePrice() {
+    Paths.Doubts doubts = (_, hub) -> hub == 3 ? 1 : 0;
+    LongFunction<List<Integer>> within =
+        price ->
+            Paths.cheapest(
+                directory,
+                0,
+                1,
+                new Amounts(100, 0),
+                100_000,
+                price,
+                _ -> false,
+                _ -> true,
+                doubts);
+
+    assertThat(within.apply(90_000)).containsExactly(2);
+    assertThat(within.apply(80_000)).containsExactly(3, 4);
+    assertThat(within.apply(79_999)).isEmpty();
   }
 
   @ParameterizedTest
