@@ -23,7 +23,7 @@ import org.keelrow.protocol.rules.Refusal;
  * never reached its party. Parties take turns, and so do the flows of each.
  *
  * <p>Protective work waits in order with the rest, and is never refused. While margin steps need
- * the node, marks are refused and bulk updates wait.
+ * the node, marks are refused, and bulk ones wait.
  */
 final class Admission {
   private static final long RETRY_MS = 1000;
@@ -241,7 +241,9 @@ final class Admission {
     } else if (isDisplaced(order.request())) {
       refuseFirst(flow, DISPLACED);
       return true;
-    } else if (order.request().urgency() == Urgency.BULK && owner.displacesMarks()) {
+    } else if (flow.key.kind() == Flow.Kind.BULK
+        && owner.displacesMarks()
+        && Urgency.of(order.request().command()).isAMark()) {
       flow.movedAt = height;
       return false;
     }

@@ -290,7 +290,7 @@ class AdmissionTest {
   }
 
   @Test
-  void whileStepsNeedTheNodeMarksAreRefusedAndBulkUpdatesWait() {
+  void whileStepsNeedTheNodeMarksAreRefusedAndBulkOnesWait() {
     room = 0;
     add(busy, 1);
     room = CAPACITY;
@@ -307,6 +307,22 @@ class AdmissionTest {
     add(busy, 1);
     run(3, () -> 0);
     assertThat(done).extracting(Begun::ticket).containsExactlyInAnyOrder(3L, 4L, 5L);
+  }
+
+  @Test
+  void butATopUpThatIsSentInBulkGoesOn() {
+    displacing = true;
+    var topUp =
+        new Command.Update(
+            Hash.ZERO,
+            Blob.EMPTY,
+            0,
+            Command.Update.AgeBy.NOT_A_MARK,
+            Ask.Scope.USUAL,
+            Urgency.PROTECTIVE);
+    admission.add(busy, Flow.Kind.BULK, 3, request(topUp, Urgency.BULK));
+    run(1, () -> 0);
+    assertThat(done).hasSize(1);
   }
 
   private Admission.Request request(Command command) {

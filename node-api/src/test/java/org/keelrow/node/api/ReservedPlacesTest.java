@@ -1,5 +1,6 @@
 package org.keelrow.node.api;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -18,7 +19,8 @@ import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.ContractTerms;
-import org.keelrow.protocol.store.Records;
+import org.keelrow.protocol.party.contract.SavedContracts;
+import org.keelrow.protocol.store.Write;
 
 /** A token that has used up a limit can still protect each contract, and gains nothing more. */
 @Timeout(120)
@@ -35,11 +37,10 @@ class ReservedPlacesTest extends ScriptedApiTestBase {
 
   @BeforeEach
   void contracts() {
-    for (int number = 0; number < 2; number++) {
-      ContractTerms terms = termsOf(number);
-      host.values.put(
-          new Blob(Records.key(ScriptedHost.ALICE, Records.Kind.TERMS, terms.address())),
-          Records.begin(null).put(terms).text("").toBytes());
+    for (int number = 0; number < 3; number++) {
+      for (Write write : SavedContracts.of(termsOf(number), number < 2)) {
+        host.values.put(new Blob(write.key()), requireNonNull(write.value()));
+      }
     }
   }
 
@@ -56,7 +57,7 @@ class ReservedPlacesTest extends ScriptedApiTestBase {
     }
     assertThat(isTaken(desk, mark(""))).isFalse();
     assertThat(isTaken(desk, topUp(2))).isTrue();
-    assertThat(isTaken(desk, topUp(3))).as("unknown contracts share a place").isFalse();
+    assertThat(isTaken(desk, topUp(3))).as("all that hold no money share a place").isFalse();
   }
 
   @Test

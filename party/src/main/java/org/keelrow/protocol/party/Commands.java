@@ -136,7 +136,7 @@ final class Commands {
     return Urgency.of(command) == Urgency.PROTECTIVE
             && command.asGiven() instanceof Command.OnContract on
             && machines.contracts.isCalled(on.contract())
-        ? List.of(asker.token(), on.contract(), on.getClass())
+        ? List.of(asker.token(), on.contract(), Urgency.kindOf(on))
         : null;
   }
 

@@ -71,6 +71,12 @@ public final class Views {
     return value == null ? null : contractIn(address, value);
   }
 
+  /** Whether this is a contract with a lease, or a lease that has not ended. */
+  public boolean holdsMoney(Hash address) {
+    return ContractRecord.hasALease(store, account, address)
+        || (lease(address) instanceof LeaseView lease && lease.stage() != LeaseView.Stage.ENDED);
+  }
+
   /** A contract's terms, which are read without its version unless it is stored in format 1. */
   public @Nullable ContractTerms terms(Hash address) {
     return ContractRecord.terms(store, account, address);

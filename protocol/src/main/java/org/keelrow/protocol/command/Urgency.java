@@ -52,6 +52,16 @@ public enum Urgency {
     };
   }
 
+  /**
+   * It is equal for commands that share a contract's reserved place. The decision on a node's own
+   * step has one apart, which no trade's approval can take.
+   */
+  public static Object kindOf(Command command) {
+    return command.asGiven() instanceof Command.Decide decision && Step.isTagged(decision.ask())
+        ? Step.class
+        : command.asGiven().getClass();
+  }
+
   /** As the step shows it, to one who knows nothing of its contract. */
   public static Urgency of(Step step) {
     if (Step.isTagged(step.id())) {

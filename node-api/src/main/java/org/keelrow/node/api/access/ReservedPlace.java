@@ -2,20 +2,18 @@ package org.keelrow.node.api.access;
 
 import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.command.Command;
-import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.command.Urgency;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.party.Views;
 
 /**
  * Where a command that protects money has room, whatever else its token or its node has under way.
- * A token has one place for each such kind of command and each contract or lease of its party. So
- * the book bounds what a token gains by them.
+ * A token has one place for each such kind of command and each contract or lease that holds money.
+ * So the live book bounds what a token gains by them.
  *
- * @param subject zero for the party itself, whose place also serves for any unknown id
- * @param forAStep whether it decides on a node's own step, which no trade's approval may keep out
+ * @param subject zero for the party itself, whose place also serves for any other id
  */
-public record ReservedPlace(int account, Hash subject, Class<?> kind, boolean forAStep) {
+public record ReservedPlace(int account, Hash subject, Object kind) {
   private static final int LARGEST_REQUEST_BYTES = 8 << 10;
 
   /** Null if the command has none. */
@@ -30,11 +28,7 @@ public record ReservedPlace(int account, Hash subject, Class<?> kind, boolean fo
           case Command.DeclineRenewal(Hash lease) -> lease;
           default -> Hash.ZERO;
         };
-    boolean exists = !named.isZero() && (views.terms(named) != null || views.lease(named) != null);
-    return new ReservedPlace(
-        account,
-        exists ? named : Hash.ZERO,
-        command.getClass(),
-        command instanceof Command.Decide decision && Step.isTagged(decision.ask()));
+    Hash subject = !named.isZero() && views.holdsMoney(named) ? named : Hash.ZERO;
+    return new ReservedPlace(account, subject, Urgency.kindOf(command));
   }
 }

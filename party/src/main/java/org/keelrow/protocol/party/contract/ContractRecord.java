@@ -98,6 +98,13 @@ public final class ContractRecord {
     return contract == null ? null : contract.terms;
   }
 
+  public static boolean hasALease(Store store, int account, Hash address) {
+    byte[] value = store.get(Records.key(account, Records.Kind.CONTRACT, address));
+    return value != null
+        && join(store, account, address, value) instanceof ContractState contract
+        && !contract.funding.leases().isEmpty();
+  }
+
   /** The reference in a record of a contract's terms. */
   public static String referenceIn(byte[] terms) {
     return FixedFields.decode(terms).reference();
