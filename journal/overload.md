@@ -141,6 +141,9 @@ The two halves of the choice were not run apart. The first row's build also lack
 
 **Cost.** While the keepers are swamped, 128 opens that wait for an approval hold back all others, for a third of a window at most.
 
+**Stale claims.** Twenty seconds into the same overload, on 1,000 contracts, every node was paused and a hub's neighbours claimed their channels with old versions. The keepers still had their
+0.12 of a core, and what the nodes had already sent. All 25 stale claims were answered, the slowest in 8 blocks of a window of 24. That ran once.
+
 ### A bystander
 
 A node of six traders had a fifth of a core, and was offered 5,000 updates a second, nearly all between two members. That is about eight times what it did. A client of a quiet party marked one contract, ten times a second at most.
