@@ -57,6 +57,12 @@ decline and its removal of the proxy came in one batch. The test now loses that 
 channels of one path, and sometimes a dear spare hub, since with the usual full mesh a step escapes through a single hub. Both ends' programs keep their places full, a stranger's leases never arm, hubs raise their rates or leave, and parties
 restart. The owner accepts only the prices that it is told of. Each of two jumps must be followed by a step, and the usual audit ends the run.
 
+Seeds 0 to 2,999 passed before the tester's changes, and 3,000 to 3,999 after them, the latter in 100 s on three cores. No seed ever failed with the fixes in, so the check has found nothing new yet. `CrowdingTest` runs 40 seeds, which took 21 s on
+busy cores. The check leaves out the node's limits, and a hub that dies.
+
+On real processes, the scripts of brink-3 and brink-8 hold. That of brink-1 outlasted its term on three cores, and holds with a longer term, after 20,231 trades. After a rise in rates, and after a hub's exit, the request for consent came two
+blocks into a call of 200. Before the fix none came, and both calls passed.
+
 The `room-` mutations take out the hub's place, the ends' test, the request for consent and the ration.
 
 ## What is left
