@@ -49,12 +49,14 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [doubter-1](doubter-1.md): A yes to recover undid a later recovery that it had not shown.
 - [doubter-2](doubter-2.md): A hung copy that a restore replaced refills blank keepers.
 - [flake-2](flake-2.md): A test expected a proposal to be saved within two seconds.
+- [flake-3](flake-3.md): A test listed a file that RocksDB was deleting.
 - [gadfly-1](gadfly-1.md): One lying keeper keeps a standby from taking over.
 - [gadfly-2](gadfly-2.md): One lying keeper turns a restart of a node with a standby into an outage.
 - [gadfly-3](gadfly-3.md): A portfolio's second end tied up five stakes of the first end's.
 - [gadfly-4](gadfly-4.md): A portfolio's second end chose the first end's hubs.
 - [gadfly-5](gadfly-5.md): A second end that was a block behind took the freeing of a month for a trade.
 - [gadfly-6](gadfly-6.md): One member can fill the heaps of all its keepers.
+- [known9-1](known9-1.md): Overload closed out honest portfolios.
 - [known9-10](known9-10.md): A report of a day before the upgrade to 0.9.0 could be wrong.
 - [known9-11](known9-11.md): `portfolio open` stated twice the move that can bring a call.
 - [known9-16](known9-16.md): An approver was told `DONE` for a settlement that had expired.
@@ -126,6 +128,8 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [sly-2](sly-2.md): One lying keeper crashed a node that had lost its disk.
 - [sly-3](sly-3.md): A hub that keeps a trader's mail old can withhold its payout.
 - [spare-behind](spare-behind.md): A spare keeper could not keep up with a busy node.
+- [squeezer-1](squeezer-1.md): Opens that had failed gave a token reserved places.
+- [squeezer-3](squeezer-3.md): A dear path hid a cheap one, and the portfolio was closed out.
 - [steward-1](steward-1.md): `backup` and its rehearsal passed a file that lacked a party's key.
 - [steward-2](steward-2.md): A restore that was given up stopped the later copy, whenever its machine came back.
 - [steward-3](steward-3.md): A crash dropped up to a minute of payments from the audit trail.

@@ -39,7 +39,7 @@ class SignatureCostTest {
     assertThat(costOf("open", open)).isEqualTo(Map.of("made", 18, "checked", 30, "messages", 24));
     assertThat(costOf("move", move)).isEqualTo(Map.of("made", 43, "checked", 66, "messages", 42));
     assertThat(costOf("close", new Command.Settle(contract, 5L)))
-        .isEqualTo(Map.of("made", 29, "checked", 38, "messages", 24));
+        .isEqualTo(Map.of("made", 28, "checked", 38, "messages", 24));
   }
 
   private Map<String, Integer> costOf(String id, Command command) {

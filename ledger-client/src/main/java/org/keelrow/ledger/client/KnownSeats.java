@@ -56,7 +56,10 @@ public final class KnownSeats {
 
   // Guarded by this.
   private final List<Seats> earlier = new ArrayList<>();
+
+  /** Its config when the seats were saved. Empty if another replica saved them. */
   private List<Endpoint> configured;
+
   private boolean learnt;
   private boolean unsaved;
 
@@ -116,10 +119,8 @@ public final class KnownSeats {
 
   private void takeIfLater(Stored stored) {
     if (!learnt || stored.seats.version() > seats.version()) {
-      // How another's config differs from this one is no edit.
-      if (stored.from.equals(copy) || !stored.isOfOtherThan(owner)) {
-        configured = stored.configured;
-      }
+      boolean isOwn = stored.from.equals(copy) || !stored.isOfOtherThan(owner);
+      configured = isOwn ? stored.configured : List.of();
       seats = stored.seats;
       earlier.clear();
       earlier.addAll(stored.earlier);
@@ -223,11 +224,19 @@ public final class KnownSeats {
         && lastOfVersion.values().stream().anyMatch(then -> then.of(replica).isPresent());
   }
 
-  /** The one that stood at its place, among today's seats or else in the config. */
+  /**
+   * The one that stood at its place, among today's seats or else in the config. With no earlier
+   * config the card may be a removed founder's, so only that founder's own seat will do.
+   */
   private Optional<Seats.Seat> replacedBy(Endpoint card, List<Endpoint> listed) {
-    return Stream.of(seats.replicas(), configured)
-        .filter(before -> before.size() == listed.size())
-        .flatMap(before -> seats.of(before.get(listed.indexOf(card)).fingerprint()).stream())
+    int place = listed.indexOf(card);
+    Stream<Seats.Seat> candidates =
+        configured.isEmpty()
+            ? seats.seats().stream().filter(seat -> seat.number() == place)
+            : Stream.of(seats.replicas(), configured)
+                .filter(before -> before.size() == listed.size())
+                .flatMap(before -> seats.of(before.get(place).fingerprint()).stream());
+    return candidates
         .filter(seat -> Seats.founding(listed).of(seat.fingerprint()).isEmpty())
         .findFirst();
   }

@@ -68,7 +68,13 @@ class KnownSeatsTest {
       throws IOException {
     List<Endpoint> founders = cards.subList(0, 3);
     List<Endpoint> today = List.of(cards.get(0), cards.get(4), cards.get(5));
-    var seats = new Seats(9, Seats.founding(today).seats());
+    var seats =
+        new Seats(
+            9,
+            List.of(
+                new Seats.Seat(0, today.get(0), 0),
+                Seats.Seat.forNewcomer(today.get(1), 0),
+                Seats.Seat.forNewcomer(today.get(2), 0)));
     founder(founders).learn(seats);
     KnownSeats.ofReplica(elsewhere.resolve("data"), today, cards.get(5).fingerprint()).learn(seats);
 
@@ -95,6 +101,17 @@ class KnownSeatsTest {
 
     assertThat(KnownSeats.ofReplica(elsewhere, edited, cards.get(2).fingerprint()).seats())
         .isEqualTo(running.seats())
+        .isNotEqualTo(five);
+  }
+
+  @Test
+  void anEmptiedReplicaTakesAReplacementThatTheCopyLacks(@TempDir Path emptied) throws IOException {
+    founder(cards.subList(0, 3)).save();
+    Files.copy(data.resolve("replicas"), emptied.resolve("replicas"));
+    List<Endpoint> edited = List.of(cards.get(0), cards.get(1), cards.get(5));
+
+    assertThat(KnownSeats.ofReplica(emptied, edited, cards.get(1).fingerprint()).seats())
+        .isEqualTo(founder(edited).seats())
         .isNotEqualTo(five);
   }
 

@@ -119,9 +119,13 @@ class RocksCacheTest {
   }
 
   @Test
-  void theWatermarkOfACacheInUseCanBeReadWithoutChangingItsFiles() throws IOException {
+  @Timeout(120)
+  void theWatermarkOfACacheInUseCanBeReadWithoutChangingItsFiles() throws Exception {
     try (RocksCache cache = new RocksCache(running)) {
       cache.apply(List.of(), KEPT);
+      while (logs().size() > 1) {
+        Thread.sleep(10); // The first log is retired on a thread of RocksDB's.
+      }
       List<Path> before = files(running);
 
       assertThat(RocksCache.watermarkInUse(running)).isEqualTo(KEPT);
@@ -316,9 +320,10 @@ class RocksCacheTest {
     return files(running).stream().filter(file -> file.toString().endsWith(".log")).toList();
   }
 
+  /** Leaves out those that RocksDB is deleting bit by bit, which may go at any moment. */
   private static List<Path> files(Path folder) throws IOException {
     try (Stream<Path> files = Files.list(folder)) {
-      return files.toList();
+      return files.filter(file -> !file.toString().endsWith(".trash")).toList();
     }
   }
 
