@@ -29,11 +29,12 @@ A lease that backs nothing is handed off after four minutes, and keepers hold a 
 | The credit that opens take | 146 of 150 settlements. A node has 64 places unasked, which was more than the hub could close in time. A hundred nodes would do the same to a real hub. |
 | Lines of their own, which begin with 8 places and grow only while used. A hub that is silent for 8 blocks has no limit. | No settlement, but 28 of 60 moves. One long turn of the hub let the whole queue in. |
 | A silent hub's places grow by half a block | 2 of 60. Places came free while their closes were still queued. |
-| **And a close keeps its place while its hub has lately been late** | **None** |
+| And a close keeps its place while its hub has lately been late | None. On real processes, `brink-7.py` did only 402 of 6,484 settlements, since the limit fell to one. |
+| **And a close that took under 20 s earns a further place** | **None.** The script did 918, and refused 5,566. |
 
 Separate lines also keep a burst of settlements from holding up margin steps. On the shared lines, renewals, margin steps and moves off a leaving hub go before opens.
 
-**Costs.** Of the test's 150 settlements, 133 were refused in the second design, and the last is no more generous. Through a dead hub only eight of a node's settlements begin in the first 16 s.
+**Costs.** What a hub cannot close in three minutes is refused. Through a dead hub only eight of a node's settlements begin in the first 16 s.
 A hub that lies can hold a node to one settlement in four minutes, until the owner hands those leases off.
 
 ## Honest channels under overload
@@ -44,3 +45,20 @@ We ran `weekend.toml` beside `naps.toml` on four cores. A shorter run with a pat
 - Pings were 34,000 of the 48,000 channel messages that the hubs read. Each party repeated them in every block while the first lay unread.
 - Hubs withdrew alone from traders whose answers they had not read. A hub signs nothing in a channel for the window that this takes.
 
+| one run each, on shared cores | channels closed | hand-offs | lone withdrawals |
+|---|---|---|---|
+| `weekend`, before | 13 | 930 | 261 |
+| `weekend`, after | 0 | 1,000 | 726 |
+| Its book and 50 s of updates on two cores, before | 1 | 1,000 | 166 |
+| The same after, beside the simulator, so that the book took 234 s and not 49 | 0 | 499 | 0 |
+| `naps`, before | 0 | | |
+| `naps`, after | 0 | 145 | 171 |
+
+The runs were not starved alike. The later full runs opened its books faster, and then shared the cores with the simulator's tests.
+
+## What is left
+
+- Starved hubs still hand off `weekend`'s leases, whose renewals have 4 s. Both drills still refuse updates after their faults on so few cores.
+- The slow hub of `brink-7.py` closes about five leases a second, and its report gave about ten for an unpaced burst.
+- An open through an overloaded hub still fails after three minutes. A hub that is offered more than it can do must refuse something, and we tried nothing to refuse sooner.
+- A channel whose lease has passed its deadline is closed whoever is late. We did not see that in these runs.
