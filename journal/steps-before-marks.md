@@ -61,9 +61,9 @@ It caught a new one on its first run.
 Two more conditions keep a peer from stopping a node's marks. The node must itself have been behind with its mail within a window, so a slow hub is not enough. And steps must be moving: each call can keep marks out for two thirds of a window at most.
 
 We first required that a step had been made in the last three blocks, and took the age of the mailbox as the sign of being behind. In the simulator marks then gave way only after 33 of a call's 60 blocks. In the first full run they came back
-after 60 s with a fifth of the calls open. The wait of each message is measured now.
+after 60 s with about a quarter of the calls open. The wait of each message is measured now.
 
-A third of the drill's steps are due but meet no call. Those that meet one now get each hub's credit first. That helps less than we hoped, since the others still go through hubs that have room.
+Over a third of the drill's steps are due but meet no call. Those that meet one now get each hub's credit first. That helps less than we hoped, since the others still go through hubs that have room.
 
 In `DisplacedMarksTest`, 200 calls beside a flood of marks are met in 46 of their 60 blocks. With marks let in, they take 70.
 
@@ -76,14 +76,24 @@ Each row is one run of the unchanged file, on eight cores of a machine whose oth
 | Before | 80 of a sample of 776 | | None of that sample | 83% |
 | A\*, and the first rule for marks | 0 | All 30,000; 118 | All 27,164; 208 | 73% |
 | With the final rule, and calls first | 0 | 29,979; 108 | All 27,068; 124 | 39% |
+| With the search within the price, and other fixes of waits | 0 | All 30,000; 106 | All 27,061; 130 | 41% |
 
 We stopped the first run in its audit, where 4,300 requests still waited. Test suites shared the cores during the second run's second jump. In the third, 21 steps of the first jump were not made before the next curve. None of those
-portfolios was closed out. Marks were served in full again within ten seconds of the last call being met.
+portfolios was closed out. Marks were served in full again within about ten seconds of the last call being met, as far as our samples show.
+
+Every audit was clean. Each run missed the file's lines on latency, which are for 32 cores. No curve follows the second jump, so nothing tests whether its last calls were met in their two minutes.
+
+For the cost to ordinary updates we offered 5,000 marks a second to a book of 3,000, before and after the change. No cost shows, but two pairs are few, and another drill's audit shared the cores during the first.
+
+| pair | cores, before and after | p50, ms | p99, ms |
+|---|---|---|---|
+| 1 | 4.7; 4.4 | 47; 13 | 819; 38 |
+| 2 | 5.5; 4.9 | 24; 19 | 53; 49 |
 
 ## What is left
 
 - The machine makes about 400 steps a second, whatever gives way. Calls of two minutes are met with little to spare, and a slower machine would miss them.
-- A step that is in flight through a hub when that dies waits for its lease to be void. That is why the exit's last repayments take 72 s.
+- The exit's last few dozen repayments took 72 s. We think that they are leases of steps that were in flight when the hub died.
 - Only margin calls make a node refuse marks. Renewals and repayments have their share of the mail, and no more.
 - A token whose unread answers fill its share, or whose peers' fill the whole, is refused before its request is read.
 - A restart forgets which proposals had places, and counts them against the 48.
