@@ -14,8 +14,12 @@ Models did all of this. Each reader had not written what it read.
 | The fixes of first starts and recoveries | doubter-1 and 2 |
 | The fixes of curves, files and reports | appraiser-1 to 5, of which two moved money. Under kills and pauses across midnights, no figure changed in 1,492 reads of closed days. |
 | The fixes of `restore`, and some of the console's | restorer-1 to 6. In two runs with faults and seven restores, 3,100 requests under a second approver left no wrong balance. |
+| Clients, the console and reports, on 0.10.0 | caller-21 to 24, of which two were false failures across the upgrade. Under 16 faults, 646 payments by three clients through nginx were right. The scripts of the clients' and the supervisor's hangs hold. |
+| The operator's tools and the rule for starts, on 0.10.0 | None. In 46 random steps and a roll from 0.9.0 and back, 9,766 payments had exact sums. Over 24 orderly restarts of replicas the ledger never stopped, so [read-12](bugs/read-12.md)'s one case was not built. |
+| Reserved places and the search for paths | squeezer-1 and 3. Its load never made a node refuse marks. |
+| The keepers' budgets, notices, reports' memory and a replica's seats | sleuth-1. A roll from 0.9.0 under faults failed none of 4,741 payments, though only five of 80 balances were checked. |
 
-The fixes of margin steps, readiness, prober-1 to 3, retrier-1 to 4 and doubter-1 were only read, and most of the console's not at all. No tester has tried the fixes of doubter-2, of the last two rows' finds or of the clients' hangs, or the changes for a quicker exit.
+The fixes of margin steps, readiness, prober-1 to 3, retrier-1 to 4 and doubter-1 were only read, and most of the console's not at all. The fixes of caller-21 to 24, squeezer-1 and 3 and sleuth-1 hold under their finders' scripts, and had no other tester.
 
 ## The outside check, on 0.9.0
 
@@ -28,7 +32,22 @@ It ran unchanged on three busy cores, without its cheat, standbys or floods. Bal
 | `blackout` 10402 | 1,078, 2 | It failed `audit`, as in [witness-1](bugs/witness-1.md), and `progress`. |
 | `crowd` 10401 | 804, 1 | It failed `progress`, and never built a crowd. |
 
-Both failures of `progress` were probes that timed out, probably for want of cores. `sleep-rough` was not run. The check has not run on 0.10.0, where it needs `up --begin` and the rules of `portfolio.2`.
+Both failures of `progress` were probes that timed out, probably for want of cores. `sleep-rough` was not run.
+
+## The outside check, on 0.10.0
+
+It ran at 2f7db940, before the fixes at the limits, on three cores. A model ported it: it gives `up --begin`, and follows the two new rules of `portfolio.2`. Accounts, conservation, principal and interest held to the cent in each run.
+
+| shape and seed | requests, faults | result |
+|---|---|---|
+| `crowd` 10101 | 6,471, 9 | It failed `progress`. A restart took 91 s of 90, while a second network started on the same cores. |
+| `standby-cut` 10102, with portfolios and floods | 110,941, 11 | It failed `deadline` for one lease of 274, and two channels closed. |
+| `blackout` 10103, with portfolios | 2,612, 5 | Nothing failed, but no portfolio was closed out, which it is meant to reach. |
+| `notice` 10104, with portfolios | 6,444, 25 | It failed `sleep` as on 0.9.0, `results` through a dead connection of its own, and `one-outcome`. |
+| The cheat's act 10107 | 26 stale claims | It held. |
+
+**One rule of the port is looser.** `one-outcome` now lets the repeat of an approval lack the code of the request that it started, since the reference promises that code only in the first result.
+A second model read that and agreed. `thaw` and `sleep-rough` were not run.
 
 ## Changed tests
 
@@ -50,11 +69,19 @@ A fourth reader took the later changes. It also read those that hold work back i
 |---|---|
 | The simulator's schedules | No audit changed. Nine seeds in 31 now also aim at rare situations, and in half of those with cheats the old cheats rest for up to four windows. The mutations were not run again. One kept seed had gained aims, which is mended. |
 | `PortfolioRulesTest`, and the simulator's model | They follow [a changed rule](bugs/appraiser-2.md), so a curve of the right index that lacks the months with lots may now close out. |
-| `ExitWorkTest`, `UnseenStatusesTest` | A few pots may wait five blocks, where they waited two. One case had stopped counting every party's events, which is mended. |
+| `ExitWorkTest`, `UnseenStatusesTest` | A few pots could wait five blocks, which has been undone. One case had stopped counting every party's events, which is mended. |
 | `CommitPaceTest` | As tight, around the new gap |
 | `LeftBehindTest` | As strict. It also accepts a copy that stops as fenced, and was not run in that form without its fix. |
 | `TinyPiecesTest` | As strict. It timed out once, probably because the audit trail had refused some of the commands that fill its share. |
 | `StandbyVerdictTest` | Two cases now read the log first, and a called copy gets another verdict with the same start. A different model read that, and found it as strict. |
+
+The testers of the fixes at the limits read the tests that those changed, and found all as strict as before but these.
+
+| test | verdict |
+|---|---|
+| `CallersTest`, and the simulator's `Host` | Slightly weaker. Every protective command counts as holding its place, so one without a place is not tried there. |
+| The simulator's `ReservedPlacesTest` | Weaker on purpose. Half of a hub's budget binds only a neighbour whose lease has failed. |
+| The ports of chaser-17's and warden-2's scripts | As strict. They only add `up --begin`. |
 
 Nobody has read the changes to the portfolio's tests for margin-1 and margin-5, or these:
 

@@ -6,7 +6,7 @@
 
 | lead | state |
 |---|---|
-| Three guests' downloads at once may hold over 250 MB of a keeper's heap, and a guest's 72 peers may each pin two uploads. | By reading |
+| Each of three guests' downloads may hold about 130 MB of a keeper's heap that nothing counts. Counting it broke an honest catch-up. A guest's 72 peers can keep a keeper busy with unasked summaries. | By reading |
 | A keeper's file of guests drops half a character of a guest's own host name. | Shown in a direct call |
 | A hub of 0.7.0's kept folder waited two minutes to load its parties, with a load of 400 on 32 cores. | Seen twice in one run, and not at a load of 200 |
 | The demo stopped with "this party has no lease" after its hand-off, at that load too. | Seen once |
@@ -24,7 +24,6 @@
 | A notice may act again after a thaw, which costs a cent. | By reading |
 | `replan` passes on no quota. | By reading |
 | With far more than 1,024 due notices, one may miss the bound of promise 10. | By reading |
-| A notice names the keepers of the moment, so switching off just after replacing three of them may leave one that nobody may send. | By reading |
 | After an outage of the ledger every node opens a second stream, which can push keepers out of a replica that is full. | By reading |
 | The other end can put off a sleeper's freeze by about three windows, during which only a spare lease's interest runs on. | By reading |
 | If a frozen contract's settlement expires at the asker, its word of that is lost, and the pot is then collected at the same split, the approver is told `DONE`. The money is the same. | [Seen in the simulator](bugs/known9-16.md), with a test that is expected to fail |
@@ -33,13 +32,13 @@
 | Two keepers waited for news from the ledger whenever `status` was asked for two minutes, on a short clock and at a load of 400. | Seen once |
 | At that load a new node's standby served first, which `CutOffCopyTest` does not expect. | Seen once |
 | A node that was restarted on one core under 1,300 updates a second refused about 10,000 of them. A node's start still grows with its live book. | Seen |
-| Swamped keepers take 10 to 20 s to recover, and a bystander on a flooded node has four or five times its usual p99. | Seen |
+| Swamped keepers were back in 5 s after a flood of opens. The run with marks alone, which took 10 to 20 s, was not repeated. A bystander on a flooded node has four or five times its usual p99. | [Seen](overload.md) |
 | The worst `CollectPot` of a portfolio reads about 250 curves of 340 months, and is free when it is refused. | By reading |
 | A renewal that a party which is behind has not yet signed still fails at the usual height. | By reading |
 | A value that is posted within a block of the upgrade from edition 1 can lose its unit, as an earlier one does. | Seen |
-| After the second jump of `margin-day.toml` on eight cores, CPU for a signature rose sevenfold, and 87% of marks were refused for four minutes. A step that meets a call does not displace marks. | [Seen once](portfolios-in-the-drill.md) |
+| In `margin-day.toml` on eight cores, calls of two minutes are met with little to spare. No curve follows its second jump, so it does not test whether those calls are met in time. | [Measured](steps-before-marks.md) |
 | In `torn-exit.toml` a few armed leases took a whole window. | Seen once |
-| `weekend.toml` closed 27 channels on starved cores, and handed off one lease when nearly alone. `naps.toml` refused 86% of its updates after the nap. | [Seen once each](late-peers.md) |
+| On starved cores `weekend.toml` closes no channel, but still hands off its leases. It and `naps.toml` refuse updates after their faults. | [Seen](bounded-patience.md) |
 | A crowd of opens gets in before a hub can object, and opens that wait for a hub's credit are refused only after three minutes. A counterparty that stalls, with a flood at the hub, can hold a node to one open a window there. | In the simulator, and by reading |
 | While others on its node repay, a party's due contracts and bulk marks can wait 4 s between runs. | By reading |
 | A merge that is under way when a backup is copied into the `records` of a running standby can probably delete a restored table. The node would then wait for the rest of the copy. | By reading, after [flake-1](bugs/flake-1.md) |
@@ -58,7 +57,7 @@
 | `risk_feed.py` is not refreshed when a frozen strip's month matures, which has no event. | By reading |
 | A mark's age ignores a machine's suspend, so it may act twice. A revoked token's waiting blotter rows still open. | By reading |
 | Moving a standby's `operator.token` away for a moment may revoke the live token at its takeover. A failed sync is reported as `disk_full`. | By reading |
-| A quicker [gadfly-6](bugs/gadfly-6.md), with the supervisor's pause of 30 s, might leave a sleeper undefended. A flood of notices might push honest first senders out of `Seconders`. | By reading |
+| A flood of notices might push honest first senders out of `Seconders`. | By reading |
 | `keeper replace` for a new address retires the keeper, and a standby's old list may undo `keeper use` at a switchover. | By reading |
 | `contract withdraw` by reference may say "Withdrawn" of a dropped earlier open while a later one stands. An approved request whose asker has lost its role is audited every second. | By reading |
 | A crash between a recovery's refill and its first entry may leave no mark on the ledger. `recover` can say "That loses no save" before the node has asked the ledger. | By reading; seen |
@@ -67,7 +66,7 @@
 | In the console, a duplicate reference is refused only when the other end approves. | Seen |
 | In one run of the full market on one machine, opens, marks and the book were slower in 0.9.0 than in 0.8.0. | [Measured once](cost-of-0.9.0.md) |
 | A copy that is started by hand on an empty `data`, without `restore`, leaves no mark on the ledger, and a hung copy of 0.9.0 obeys none. A restore that overtakes another's mark on its way may report `superseded`. | By reading |
-| A restored node waits, as a recovered one does, if none of its first 16 parties can pay the fee. That it goes on after a transfer has not been tried. | Seen |
+| A restored copy that is held back may wait until it is restarted, if the old copy restarts and dies before it is heard. A node whose volume is emptied under it may write files there that make `restore` refuse. | By reading |
 | An old backup that lacks the key of the party that bears a recovery's mark may not see that mark. A wrong clock on a restoring machine may defeat the fix of [steward-2](bugs/steward-2.md). | By reading |
 | A running node that has lost a key for good cannot be backed up, even after its name has left `parties.txt`. | Seen once |
 | Of some 3,100 requests under kills and restores, 17 that were paid had no `approved` line in the audit trail. That fits the half second that a crash may lose. | Seen, and not traced |
@@ -75,10 +74,20 @@
 | A price that the node adds for a running month passes no check for jumps, and `post-curve` does not print it. | By reading |
 | A slip that is dated yesterday, and corrected under today's date within four hours, escapes the check of [margin-3](bugs/margin-3.md). A refusal shows three doubts, so `--confirm` can accept a fourth unseen. | By reading |
 | A restored copy that lacks a key replaces the old one if it boots while that one is down. After a recovery by 0.9.0, [restorer-1](bugs/restorer-1.md) can still happen. | [By reading](who-may-sign.md) |
-| After a power cut, one-core nodes of the full market served again after 21 to 53 s, against 20 to 31 s in 0.9.0's run on other machines. | [Seen in two runs](exit-on-small-machines.md#where-the-time-goes), and not traced |
+| After a power cut, one-core nodes of the full market served again after 21 to 53 s, against 20 to 31 s in 0.9.0's run on other machines. | [Seen in two runs](exit-on-small-machines.md#where-the-time-goes). [On one machine](node-restarts.md) the releases took as long. |
 | A node that needs over a window for an exit still makes itself more work. Closes and renewals through a slow hub need two or three times their mail, and margin steps probably do too. | [In the simulator](no-wait-makes-work.md) |
 | After a verdict that is six hours late, a removal that is lost twice at a neighbour that stays late gets no third try before their channel is claimed. | By reading |
 | The console's check for a twin skips contracts' payments and portfolio trades. A treasury may take `Łódź` and `Lodz` for different references. | By reading |
+| A lease that is too dear to renew is still given another path by a search with no price limit, so [squeezer-3](bugs/squeezer-3.md) may remain there. That search prunes less than it did, and the exit was not timed again. | By reading |
+| Protective commands count in the share of all tokens, so one token with a large book may crowd out others' ordinary commands. | By reading |
+| While the ledger makes no blocks, `keeper_change` stays, and its words blame the keepers. | Seen |
+| A standby closes a keeper's connection after a reply that took over 10 s. A start refuses a full copy once its keepers agree, even if it lacks a recovery's mark. The copy over an old disk has not run on real processes since [gadfly-2](bugs/gadfly-2.md)'s fix. | By reading |
+| An emptied founder with a stale config may give a replaced replica its seat back, after the runbook's copy of `data`. | By reading |
+| The repeat of an approval is `DONE` with no code, where its first result said that the approved payment had failed. The reference says so. | Seen |
+| An end that asks for something after a restart may book a step on a later day than its proposer. | By reading |
+| A command that a takeover cancels exits with 4, and may ask "is it http?". `contract withdraw` ignores `--ask` if it finds no contract. | Seen; by reading |
+| After nine power cuts in a row of one node, its peer's marks were done at their usual rate only 15 to 25 s after it was ready. | Seen, and not traced |
+| Several tests on networks open contracts for March 2027, and may fail from then on. | By reading |
 
 ## Checks that are not built or run
 

@@ -14,8 +14,8 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [brink-3](brink-3.md): A stranger's stuck leases keep out a large margin step.
 - [brink-4](brink-4.md): One sleeping counterparty locked out every desk of a node.
 - [brink-5](brink-5.md): Repeats of over 10,000 pending requests filled their token's audit trail.
-- [brink-6](brink-6.md): One GetBook can kill a node with a long history.
-- [brink-7](brink-7.md): A burst of settlements through a slow hub sends half of their leases to the ledger.
+- [brink-6](brink-6.md): One GetBook could kill a node with a long history.
+- [brink-7](brink-7.md): A burst of settlements through a slow hub sent half of their leases to the ledger.
 - [brink-8](brink-8.md): Sixteen waiting trades keep the margin step from being asked.
 - [caller-21](caller-21.md): Behind nginx, the console never followed a takeover from a copy that was down.
 - [caller-22](caller-22.md): With TLS, the command line still waited out a frozen copy.
@@ -37,7 +37,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [chaser-14](chaser-14.md): Revoked tokens' proposals keep their places.
 - [chaser-15](chaser-15.md): A signed step stayed undecided if its node went off just after three keepers were replaced.
 - [chaser-16](chaser-16.md): A restored copy that could not bind its API stopped the copy that worked, and both stayed down.
-- [chaser-17](chaser-17.md): The runbook's copy of a replica's data can stop the ledger.
+- [chaser-17](chaser-17.md): The runbook's copy of a replica's data could stop the ledger.
 - [chaser-18](chaser-18.md): An ask that was refused as overload began its lifetime again.
 - [chaser-19](chaser-19.md): A curve that was dated tomorrow was taken, and shut out today's.
 - [chaser-20](chaser-20.md): Another index's curve closed a portfolio out at known prices.
@@ -50,12 +50,12 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [doubter-2](doubter-2.md): A hung copy that a restore replaced refills blank keepers.
 - [flake-2](flake-2.md): A test expected a proposal to be saved within two seconds.
 - [flake-3](flake-3.md): A test listed a file that RocksDB was deleting.
-- [gadfly-1](gadfly-1.md): One lying keeper keeps a standby from taking over.
-- [gadfly-2](gadfly-2.md): One lying keeper turns a restart of a node with a standby into an outage.
+- [gadfly-1](gadfly-1.md): One lying keeper kept a standby from taking over.
+- [gadfly-2](gadfly-2.md): One lying keeper turned a restart of a node with a standby into an outage.
 - [gadfly-3](gadfly-3.md): A portfolio's second end tied up five stakes of the first end's.
 - [gadfly-4](gadfly-4.md): A portfolio's second end chose the first end's hubs.
 - [gadfly-5](gadfly-5.md): A second end that was a block behind took the freeing of a month for a trade.
-- [gadfly-6](gadfly-6.md): One member can fill the heaps of all its keepers.
+- [gadfly-6](gadfly-6.md): One member could fill the heaps of all its keepers.
 - [known9-1](known9-1.md): Overload closed out honest portfolios.
 - [known9-10](known9-10.md): A report of a day before the upgrade to 0.9.0 could be wrong.
 - [known9-11](known9-11.md): `portfolio open` stated twice the move that can bring a call.
@@ -126,7 +126,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [screen-12](screen-12.md): Outcomes that came together could not be read.
 - [sly-1](sly-1.md): One claim blinded all of a sleeper's keepers.
 - [sly-2](sly-2.md): One lying keeper crashed a node that had lost its disk.
-- [sly-3](sly-3.md): A hub that keeps a trader's mail old can withhold its payout.
+- [sly-3](sly-3.md): A hub that kept a trader's mail old could withhold its payout.
 - [spare-behind](spare-behind.md): A spare keeper could not keep up with a busy node.
 - [squeezer-1](squeezer-1.md): Opens that had failed gave a token reserved places.
 - [squeezer-3](squeezer-3.md): A dear path hid a cheap one, and the portfolio was closed out.
