@@ -32,9 +32,11 @@ A lease that backs nothing is handed off after four minutes, and keepers hold a 
 | And a close keeps its place while its hub has lately been late | None. On real processes, `brink-7.py` did only 402 of 6,484 settlements, since the limit fell to one. |
 | **And a close that took under 20 s earns a further place** | **None.** The script did 918, and refused 5,566. |
 
+A tester then got a whole burst [past that design](bugs/laggard-1.md), and the script's figures are from before the fix.
+
 Separate lines also keep a burst of settlements from holding up margin steps. On the shared lines, renewals, margin steps and moves off a leaving hub go before opens.
 
-**Costs.** What a hub cannot close in three minutes is refused. Through a dead hub only eight of a node's settlements begin in the first 16 s.
+**Costs.** What a hub cannot close in three minutes is refused. Through a dead hub only four of a node's settlements with one other node begin in the first 16 s.
 A hub that lies can hold a node to one settlement in four minutes, until the owner hands those leases off.
 
 ## Honest channels under overload
@@ -61,4 +63,7 @@ The runs were not starved alike. The later full runs opened its books faster, an
 - Starved hubs still hand off `weekend`'s leases, whose renewals have 4 s. Both drills still refuse updates after their faults on so few cores.
 - The slow hub of `brink-7.py` closes about five leases a second, and its report gave about ten for an unpaced burst.
 - An open through an overloaded hub still fails after three minutes. A hub that is offered more than it can do must refuse something, and we tried nothing to refuse sooner.
+- The six hours are for each wait, so waits that follow each other can each be put off.
+- By reading: on a fast clock, an end that is behind can put off a mandated lease's hand-off past its deadline. On the default clock it gives up 18 hours before that.
+- A settlement and a move of one contract share one place, and each sends the other to the back of the queue until they are refused.
 - A channel whose lease has passed its deadline is closed whoever is late. We did not see that in these runs.

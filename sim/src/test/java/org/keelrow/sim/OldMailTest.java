@@ -31,6 +31,7 @@ class OldMailTest {
 
   private final Scene scene = new Scene(1, 40, false, LEASE);
   private final World world = scene.world;
+  private Runnable afterTheAsks = () -> {};
 
   @Test
   void theChannelOfAHubThatWithholdsAPayoutIsClosed() {
@@ -49,6 +50,26 @@ class OldMailTest {
 
   @Test
   void soDoesABurst() {
+    assertEquals(0, handedOffOf(150));
+  }
+
+  @Test
+  void soDoesABurstWhoseOtherEndRestartsOnceItHasAgreed() {
+    afterTheAsks =
+        () -> {
+          var granted = new HashSet<Hash>();
+          world.wires.gates.add(
+              letter -> {
+                if (letter.message() instanceof ContractMessage.Grant grant) {
+                  granted.add(grant.contract());
+                }
+                return true;
+              });
+          assertTrue(world.runUntil(WINDOW, () -> granted.size() == 150));
+          world.host(BOB).kill();
+          world.run(2 * WINDOW);
+          world.host(BOB).start();
+        };
     assertEquals(0, handedOffOf(150));
   }
 
@@ -151,6 +172,7 @@ class OldMailTest {
     world.host(HUB).workTicks = 300;
     List<Clients.Request> steps =
         opens.stream().map(open -> scene.clients.ask(ALICE, step.apply(open.contract()))).toList();
+    afterTheAsks.run();
     world.run(20 * WINDOW);
     assertTrue(steps.stream().allMatch(Clients.Request::hasEnded));
     assertTrue(steps.stream().filter(Clients.Request::isDone).count() >= Math.min(count, 8));

@@ -115,9 +115,9 @@ class LatePeersTest implements Credits.Owner {
   void closesBeginFewAndGrowFastAtAHubThatKeepsUp() {
     grants.put(HUB, PLENTY);
     List<Credit.Subject> closes = Stream.generate(this::subject).limit(PLENTY).toList();
-    assertThat(begun(closes)).hasSize(8);
+    assertThat(begun(closes)).hasSize(4);
     run(1);
-    for (int wave = 0; wave < 3; wave++) {
+    for (int wave = 0; wave < 5; wave++) {
       List<Credit.Subject> begun = begun(closes);
       closes = closes.stream().filter(close -> !begun.contains(close)).toList();
       begun.forEach(account::ended);
@@ -130,9 +130,9 @@ class LatePeersTest implements Credits.Owner {
   void closesWaitForALateHubButNeitherForOpensNorForADeadOne() {
     begin(CreditLine.UNASKED, PATH);
     List<Credit.Subject> closes = Stream.generate(this::subject).limit(PLENTY).toList();
-    assertThat(begun(closes)).hasSize(8);
+    assertThat(begun(closes)).hasSize(4);
     run(2 * Credits.STUCK_BLOCKS);
-    assertThat(begun(closes)).hasSize(8);
+    assertThat(begun(closes)).hasSize(4);
 
     grants.remove(HUB);
     List<Credit.Subject> left = new ArrayList<>(closes);
@@ -156,8 +156,22 @@ class LatePeersTest implements Credits.Owner {
     assertThat(begun(left)).hasSizeBetween(CreditLine.FEWEST, CreditLine.UNASKED);
   }
 
+  @Test
+  void closesWithAnEndThatIsOffGainNoPlacesAndLeaveOthersTheirs() {
+    grants.put(HUB, PLENTY);
+    grants.remove(END);
+    List<Credit.Subject> closes = Stream.generate(this::subject).limit(PLENTY).toList();
+    for (int block = 0; block < 2 * Params.DEFAULT.window(); block++) {
+      assertThat(begun(closes)).hasSizeLessThanOrEqualTo(4);
+      Credit.Subject other = subject();
+      assertThat(account.mayClose(other, List.of(HUB), END + 1)).isTrue();
+      account.ended(other);
+      run(1);
+    }
+  }
+
   private List<Credit.Subject> begun(List<Credit.Subject> closes) {
-    return closes.stream().filter(close -> account.mayClose(close, List.of(HUB))).toList();
+    return closes.stream().filter(close -> account.mayClose(close, List.of(HUB), END)).toList();
   }
 
   @Test

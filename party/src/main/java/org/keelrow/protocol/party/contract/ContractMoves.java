@@ -89,7 +89,7 @@ final class ContractMoves {
     boolean armed = candidate != null && HeldProposals.mayName(contract, candidate);
     if (!queued
         && candidate != null
-        && (candidate.isSpent() || (armed && !Pacing.lastsUntilClosed(c, contract, move.step())))) {
+        && (candidate.isSpent() || (armed && !Pacing.lastsUntilClosed(c, contract)))) {
       c.credit.ended(Credit.Subject.contract(contract.address));
     }
     try {
@@ -355,7 +355,7 @@ final class ContractMoves {
     if (!chosen) {
       c.credit.watch(Credit.Subject.contract(contract.address), hubs);
     }
-    if (failed == null && !Pacing.mayMove(c, contract, move.step(), hubs, chosen)) {
+    if (failed == null && !Pacing.mayMove(c, contract, hubs, chosen)) {
       return;
     }
     c.port.send(

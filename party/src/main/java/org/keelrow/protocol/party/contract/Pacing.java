@@ -18,13 +18,13 @@ import org.keelrow.protocol.rules.Refused;
  * it opens, and for the one that must then close. A close has only minutes, and so cannot wait.
  */
 final class Pacing {
-  private static final String NO_ROOM = "a hub of the path has more work than it can do";
+  private static final String NO_ROOM = "a party of the path has more work than it can do";
 
   private Pacing() {}
 
   /** Whether the first try of an open or a move may begin. It may be refused instead. */
   static boolean mayMove(
-      ContractContext c, ContractState contract, Step move, List<Integer> hubs, boolean chosen) {
+      ContractContext c, ContractState contract, List<Integer> hubs, boolean chosen) {
     long latest = c.margins.lastTurn(contract.waits.since());
     List<Integer> path = through(c, contract, hubs.stream());
     if (!contract.isOpened()) {
@@ -43,7 +43,7 @@ final class Pacing {
               || hubs.stream().noneMatch(c.credit::isOverloaded),
           NO_ROOM);
       return c.waitForCredit(contract, subject(contract), path, latest, false);
-    } else if (!hasADeadline(c, contract, move)) {
+    } else if (!hasADeadline(c, contract)) {
       return waitOrRefuse(c, contract, hubs);
     }
     // That also puts a step which meets a call before those that are merely due.
@@ -56,23 +56,30 @@ final class Pacing {
   }
 
   /** Whether a move keeps its place until the old lease has closed, and not only the new armed. */
-  static boolean lastsUntilClosed(ContractContext c, ContractState contract, Step move) {
-    return contract.isOpened() && !hasADeadline(c, contract, move);
+  static boolean lastsUntilClosed(ContractContext c, ContractState contract) {
+    return hubsToClose(c, contract).findAny().isPresent() && !hasADeadline(c, contract);
   }
 
-  /** Whether this end may sign a granted step that is no move. It may be dropped instead. */
+  /**
+   * Whether this end may sign a granted step that is no move. It may be dropped instead. One that
+   * has lost its place while the other end was silent waits again.
+   */
   static boolean mayPropose(ContractContext c, ContractState contract, Step step) {
     StepId id = StepId.of(step);
+    if (step.kind() != Step.Kind.SETTLE
+        || contract.isPending(id)
+        || contract.overtaken(id) != null) {
+      return true;
+    }
     try {
-      return step.kind() != Step.Kind.SETTLE
-          || contract.inFlight.queue.containsKey(id)
-          || contract.isPending(id)
-          || contract.overtaken(id) != null
-          || waitOrRefuse(c, contract, List.of());
+      if (waitOrRefuse(c, contract, List.of())) {
+        return true;
+      }
+      contract.inFlight.queue.remove(id);
     } catch (Refused refused) {
       ContractOutcomes.drop(c, contract, step, Reply.Failed.of(refused));
-      return false;
     }
+    return false;
   }
 
   /** It waits only so long that the other end will not lose patience. */
@@ -88,7 +95,8 @@ final class Pacing {
 
   /** Call it before the ask is removed. */
   static void onFailed(ContractContext c, ContractState contract, Ask ask) {
-    if (ask.step().kind() == Step.Kind.SETTLE || ask.equals(ContractMoves.current(contract))) {
+    if ((ask.step().kind() == Step.Kind.SETTLE && ask.step().by() == contract.side)
+        || ask.equals(ContractMoves.current(contract))) {
       c.credit.ended(subject(contract));
     }
   }
@@ -100,20 +108,25 @@ final class Pacing {
     }
   }
 
-  /** This end can see whether a plain move protects anything. */
-  private static boolean hasADeadline(ContractContext c, ContractState contract, Step move) {
-    return (Protection.covers(c, contract, move) && !ContractSteps.isPlainMove(contract, move))
-        || handOffSlot(c, contract).isPresent();
+  /** Moves go one at a time, so one that a protective step waits behind has its deadline too. */
+  private static boolean hasADeadline(ContractContext c, ContractState contract) {
+    return handOffSlot(c, contract).isPresent()
+        || contract.asks.all().stream()
+            .map(Ask::step)
+            .anyMatch(
+                step ->
+                    !ContractSteps.isPlainMove(contract, step)
+                        && Protection.covers(c, contract, step));
   }
 
   private static boolean waitOrRefuse(
       ContractContext c, ContractState contract, List<Integer> newHubs) {
     Stream<Integer> hubs = Stream.concat(newHubs.stream(), hubsToClose(c, contract));
-    if (c.credit.mayClose(subject(contract), hubs.distinct().toList())) {
+    if (c.credit.mayClose(subject(contract), hubs.distinct().toList(), contract.peer())) {
       return true;
     }
     long refusedFrom = c.margins.refusedFrom(c.height() - c.credit.blocksWaited(subject(contract)));
-    Refusal.OVERLOADED.unless(c.height() < refusedFrom, NO_ROOM);
+    Refusal.NO_CAPACITY.unless(c.height() < refusedFrom, NO_ROOM);
     contract.wakeBy(Math.min(refusedFrom, c.margins.nextTurn(c.height(), contract.address)));
     return false;
   }
