@@ -67,7 +67,9 @@ class OldMailTest {
               });
           assertTrue(world.runUntil(WINDOW, () -> granted.size() == 150));
           world.host(BOB).kill();
-          world.run(2 * WINDOW);
+          world.host(HUB).workTicks = 0;
+          world.run(2 * WINDOW + WINDOW / 2);
+          world.host(HUB).workTicks = 300;
           world.host(BOB).start();
         };
     assertEquals(0, handedOffOf(150));
