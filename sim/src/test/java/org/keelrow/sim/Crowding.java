@@ -18,7 +18,7 @@ import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.message.ContractMessage;
 import org.keelrow.protocol.message.LeaseMessage;
-import org.keelrow.protocol.party.Allowances;
+import org.keelrow.protocol.party.core.Allowances;
 import org.keelrow.rules.BalanceRules;
 import org.keelrow.rules.BalanceTerms;
 

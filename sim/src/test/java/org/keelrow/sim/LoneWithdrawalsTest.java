@@ -2,6 +2,7 @@ package org.keelrow.sim;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.keelrow.sim.Scene.ALICE;
 import static org.keelrow.sim.Scene.BOB;
@@ -385,6 +386,14 @@ class LoneWithdrawalsTest {
 
     scene.done(scene.askToOpen(ALICE, Route.via(List.of(HUB)), new Amounts(STAKE, STAKE), LEASE));
     scene.audit();
+  }
+
+  /** In each, an open was asked for in the block that paid a hub most of the channel. */
+  @Test
+  void andForThatPaymentToBeSquared() {
+    for (long seed : List.of(711_313L, 715_953L)) {
+      assertThatCode(new Schedule(Plan.of(seed), null)::run).doesNotThrowAnyException();
+    }
   }
 
   @Test

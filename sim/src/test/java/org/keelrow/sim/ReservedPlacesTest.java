@@ -29,7 +29,7 @@ import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.Side;
 import org.keelrow.protocol.message.ContractMessage;
 import org.keelrow.protocol.message.LeaseMessage;
-import org.keelrow.protocol.party.Allowances;
+import org.keelrow.protocol.party.core.Allowances;
 import org.keelrow.protocol.rules.Refusal;
 
 /** What a cheat can have of the room that is kept for protective work. */

@@ -11,6 +11,7 @@ import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.crypto.Signer;
 import org.keelrow.protocol.party.contract.ContractIndex;
+import org.keelrow.protocol.party.core.Allowances;
 import org.keelrow.protocol.party.core.Breaches;
 import org.keelrow.protocol.party.core.Credit;
 import org.keelrow.protocol.party.core.InvitationRoom;

@@ -56,6 +56,8 @@ public final class Directory implements Keyring {
   /** By channel, for those that have any. */
   private final Map<Integer, Integer> unjudged = new ConcurrentHashMap<>();
 
+  private final Set<Integer> justPaidAlone = ConcurrentHashMap.newKeySet();
+
   private final AtomicInteger unjudgedPots = new AtomicInteger();
 
   private final Set<Hash> claimed = ConcurrentHashMap.newKeySet();
@@ -85,6 +87,7 @@ public final class Directory implements Keyring {
 
   public void apply(Block block) {
     byLane = block.byLane();
+    justPaidAlone.clear();
     for (Status status : block.statuses()) {
       if (status instanceof Status.Listing listing) {
         list(listing, block.height());
@@ -234,6 +237,11 @@ public final class Directory implements Keyring {
     }
   }
 
+  /** Whether the last block ended a lone withdrawal, which its parties have yet to square. */
+  public boolean wasJustPaidAlone(int channel) {
+    return justPaidAlone.contains(channel);
+  }
+
   private void note(Status.Channel channel, long height) {
     if (channel.id() >= channelsMade) {
       newestChannelAt = height;
@@ -247,7 +255,11 @@ public final class Directory implements Keyring {
     if ((channel.holds() > 0 && channel.isUsable())
         || hosted.test(channel.first())
         || hosted.test(channel.second())) {
-      channels.put(channel.id(), channel);
+      if (channels.put(channel.id(), channel) instanceof Status.Channel was
+          && was.lone().window() != null
+          && channel.lone().window() == null) {
+        justPaidAlone.add(channel.id());
+      }
     } else if (channels.remove(channel.id()) == null) {
       return;
     }

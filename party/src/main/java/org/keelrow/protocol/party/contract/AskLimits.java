@@ -7,7 +7,7 @@ import org.keelrow.protocol.command.Ask;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.doc.Side;
-import org.keelrow.protocol.party.Allowances;
+import org.keelrow.protocol.party.core.Allowances;
 import org.keelrow.protocol.party.core.Counts;
 import org.keelrow.protocol.party.core.ReservedPlaces;
 import org.keelrow.protocol.rules.Refusal;

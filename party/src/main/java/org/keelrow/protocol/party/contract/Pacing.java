@@ -160,8 +160,13 @@ final class Pacing {
   private static long endOfLoneWindows(ContractContext c, List<Integer> path, long openedBy) {
     long end = 0;
     for (int hop = 0; hop < path.size() - 1; hop++) {
-      if (c.directory.neighbours(path.get(hop)).get(path.get(hop + 1)) instanceof Integer id
-          && c.directory.channel(id) instanceof Status.Channel channel
+      if (!(c.directory.neighbours(path.get(hop)).get(path.get(hop + 1)) instanceof Integer id)) {
+        continue;
+      }
+      if (c.directory.wasJustPaidAlone(id)) {
+        // What was paid counts as gone and as locked, until its proxies are removed.
+        end = Math.max(end, c.height() + 1);
+      } else if (c.directory.channel(id) instanceof Status.Channel channel
           && channel.lone().window() instanceof Status.Window window
           && window.opened() <= openedBy) {
         end = Math.max(end, window.end());

@@ -1,4 +1,4 @@
-package org.keelrow.protocol.party;
+package org.keelrow.protocol.party.core;
 
 /**
  * The room that a party gives to ordinary work, where its policy has no say. Protective work must
