@@ -18,8 +18,9 @@ Models did all of this. Each reader had not written what it read.
 | The operator's tools and the rule for starts, on 0.10.0 | None. In 46 random steps and a roll from 0.9.0 and back, 9,766 payments had exact sums. Over 24 orderly restarts of replicas the ledger never stopped, so [read-12](bugs/read-12.md)'s one case was not built. |
 | Reserved places and the search for paths | squeezer-1 and 3. Its load never made a node refuse marks. |
 | The keepers' budgets, notices, reports' memory and a replica's seats | sleuth-1. A roll from 0.9.0 under faults failed none of 4,741 payments, though only five of 80 balances were checked. |
+| Credit for settlements, and bounds on waits | laggard-1 to 3. It ran no cheats or mixed releases. |
 
-The fixes of margin steps, readiness, prober-1 to 3, retrier-1 to 4 and doubter-1 were only read, and most of the console's not at all. The fixes of caller-21 to 24, squeezer-1 and 3 and sleuth-1 hold under their finders' scripts, and had no other tester.
+The fixes of margin steps, readiness, prober-1 to 3, retrier-1 to 4 and doubter-1 were only read, and most of the console's not at all. The fixes of caller-21 to 24, squeezer-1 and 3, sleuth-1 and laggard-1 hold under their finders' scripts, and had no other tester. Those of laggard-3 and square-1 ran only in the simulator.
 
 ## The outside check, on 0.9.0
 
@@ -41,7 +42,7 @@ It ran at 2f7db940, before the fixes at the limits, on three cores. A model port
 | shape and seed | requests, faults | result |
 |---|---|---|
 | `crowd` 10101 | 6,471, 9 | It failed `progress`. A restart took 91 s of 90, while a second network started on the same cores. |
-| `standby-cut` 10102, with portfolios and floods | 110,941, 11 | It failed `deadline` for one lease of 274, and two channels closed. |
+| `standby-cut` 10102, with portfolios and floods | 110,941, 11 | It failed `deadline` for one lease of 274, and two channels closed. Another model traced that: the ends' node was starved through its turn, its last call fell in a takeover, and the standby's hand-off was a block late. It was not reproduced. |
 | `blackout` 10103, with portfolios | 2,612, 5 | Nothing failed, but no portfolio was closed out, which it is meant to reach. |
 | `notice` 10104, with portfolios | 6,444, 25 | It failed `sleep` as on 0.9.0, `results` through a dead connection of its own, and `one-outcome`. |
 | The cheat's act 10107 | 26 stale claims | It held. |
@@ -81,10 +82,14 @@ The testers of the fixes at the limits read the tests that those changed, and fo
 |---|---|
 | `CallersTest`, and the simulator's `Host` | Slightly weaker. Every protective command counts as holding its place, so one without a place is not tried there. |
 | The simulator's `ReservedPlacesTest` | Weaker on purpose. Half of a hub's budget binds only a neighbour whose lease has failed. |
+| `SlowExitTest` | Stricter on when a hub collects from a neighbour that says it is late, and looser on pings |
+| `LatePeersTest` | It lost one assertion with the method that it tested. A new case of it, on closes, was later given 40 blocks in place of 16. |
+| `OldMailTest` | Its expected failures now pass as they were written. But its burst needs only 8 of 150 settlements done, and its payout may take twice the promise. |
 | The ports of chaser-17's and warden-2's scripts | As strict. They only add `up --begin`. |
 
 Nobody has read the changes to the portfolio's tests for margin-1 and margin-5, or these:
 
+- `SignatureCostTest` expects a close to sign one notice fewer. `RocksCacheTest` [leaves out files that are being deleted](bugs/flake-3.md). The tests of laggard-1's fix and of sleuth-1's.
 - The kept machines' tests read a mark from JSON, and expect new words about absent members.
 - `SecondApprovalOnNetworkTest` waits for a payment and then requires no proposal, where it did the reverse.
 - `TwoCopiesTest` writes a standby's new token itself, since [a standby no longer does](bugs/chaser-4.md). Its assertions are the same.

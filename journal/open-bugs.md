@@ -87,6 +87,9 @@
 | An end that asks for something after a restart may book a step on a later day than its proposer. | By reading |
 | A command that a takeover cancels exits with 4, and may ask "is it http?". `contract withdraw` ignores `--ask` if it finds no contract. | Seen; by reading |
 | After nine power cuts in a row of one node, its peer's marks were done at their usual rate only 15 to 25 s after it was ready. | Seen, and not traced |
+| A settlement and a move of one contract send each other to the back of the queue for credit. On a fast clock, an end that is behind with its own work can miss a mandated lease's deadline. | By reading |
+| A drill's audit once found a missed deadline (dark-1). It has no excuse for a path on which nobody ran, and is probably wrong there. The run's record is lost. | By reading |
+| A second margin step out of an unjudged pot waits for the pot's verdict, which is most of a drill's call (pots-1). With 51 pots it took 7 blocks. The 70 s of one drill did not repeat. | Seen |
 | Several tests on networks open contracts for March 2027, and may fail from then on. | By reading |
 
 ## Checks that are not built or run

@@ -61,6 +61,9 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [known9-11](known9-11.md): `portfolio open` stated twice the move that can bring a call.
 - [known9-16](known9-16.md): An approver was told `DONE` for a settlement that had expired.
 - [known9-18](known9-18.md): A slow switchover reported failure, and `status` misread its census.
+- [laggard-1](laggard-1.md): A restart of the other end let a burst of settlements past the hubs' credit.
+- [laggard-2](laggard-2.md): An end that is back a window before a deadline does not hand off a live lease.
+- [laggard-3](laggard-3.md): A dead hub behind a live one held up the steps that left it.
 - [late-excuse](late-excuse.md): A neighbour that said it was late put off a hub's collection.
 - [logbook-1](logbook-1.md): A revoked approver's word still made a token.
 - [logbook-2](logbook-2.md): After 50,000 small payments every cent needed a second approval.
@@ -128,6 +131,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [sly-2](sly-2.md): One lying keeper crashed a node that had lost its disk.
 - [sly-3](sly-3.md): A hub that kept a trader's mail old could withhold its payout.
 - [spare-behind](spare-behind.md): A spare keeper could not keep up with a busy node.
+- [square-1](square-1.md): An open failed in the block that paid a lone withdrawal.
 - [squeezer-1](squeezer-1.md): Opens that had failed gave a token reserved places.
 - [squeezer-3](squeezer-3.md): A dear path hid a cheap one, and the portfolio was closed out.
 - [steward-1](steward-1.md): `backup` and its rehearsal passed a file that lacked a party's key.

@@ -8,6 +8,6 @@
 
 **Fix.** Old mail is no absence. It puts off a wait only through `MachineContext.afterCatchingUp`, as a late agenda does, and for six hours at most. [The design](../bounded-patience.md) has the rest.
 
-**What stays.** Those six hours, which 0.9.0 documented, are not part of `back_by`.
+**What stays.** Those six hours, which 0.9.0 documented, are not part of `back_by`, and by reading each of several waits in a row can get its own. `OldMailTest.andAsSoonAsWithoutThatMail` is expected to fail.
 
 **Tests.** `OldMailTest.evenIfThatHubKeepsTheTradersMailOld` and `oldMailPutsOffTheClaimForAnUnansweredPaymentBySixHoursAtMost`. One ping that stays unread stands for the flood.

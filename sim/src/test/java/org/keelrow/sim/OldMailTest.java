@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Route;
@@ -23,6 +24,7 @@ import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.message.ChannelMessage;
 import org.keelrow.protocol.message.ContractMessage;
 import org.keelrow.protocol.party.core.Margins;
+import org.opentest4j.AssertionFailedError;
 
 /** Waits that depend on how far a party is behind with its mail. */
 class OldMailTest {
@@ -41,6 +43,19 @@ class OldMailTest {
   @Test
   void evenIfThatHubKeepsTheTradersMailOld() {
     assertTrue(isClosedInTime(true));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "sly-3: back_by leaves out the six hours by which old mail puts off a wait",
+      withExceptions = AssertionFailedError.class)
+  void andAsSoonAsWithoutThatMail() {
+    assertTrue(isClosedWithin(new Margins(world.plan.params()).patience() + 6 * WINDOW, true));
+  }
+
+  @Test
+  void withoutThatMailItTakesOnlyThePatience() {
+    assertTrue(isClosedWithin(new Margins(world.plan.params()).patience() + 6 * WINDOW, false));
   }
 
   @Test
@@ -79,6 +94,17 @@ class OldMailTest {
   void soDoesABurstOfMovesOffThatHub() {
     Route elsewhere = Route.via(List.of(PATH.getFirst(), Scene.SPARE_HUB));
     assertEquals(0, handedOffOf(60, contract -> new Command.Reroute(contract, elsewhere)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "known9-28: opens through an overloaded hub are refused after three minutes",
+      withExceptions = AssertionFailedError.class)
+  void aBurstOfOpensThroughASlowHubIsDoneInTheEnd() {
+    world.host(HUB).workTicks = 300;
+    List<Clients.Request> opens = Stream.generate(() -> scene.askToOpen(LEASE)).limit(150).toList();
+    world.runUntil(100 * WINDOW, () -> opens.stream().allMatch(Clients.Request::hasEnded));
+    assertEquals(opens.size(), opens.stream().filter(Clients.Request::isDone).count());
   }
 
   @Test
@@ -134,6 +160,10 @@ class OldMailTest {
 
   /** The promise is six hours, and six more for a node that is behind. This allows twice that. */
   private boolean isClosedInTime(boolean withOldMail) {
+    return isClosedWithin(4 * new Margins(world.plan.params()).patience(), withOldMail);
+  }
+
+  private boolean isClosedWithin(long blocks, boolean withOldMail) {
     Hash contract = scene.open(LEASE);
     world.run(WINDOW);
     world.wires.gates.add(
@@ -144,7 +174,6 @@ class OldMailTest {
                     || letter.message() instanceof ChannelMessage.Accept));
     scene.done(scene.clients.ask(ALICE, new Command.Settle(contract, 0L)));
     world.run(2);
-    long blocks = 4 * new Margins(world.plan.params()).patience();
     if (withOldMail) {
       world.host(BOB).mailUnreadUntil = world.clock.now() + (blocks + 1) * Clock.BLOCK;
     }
