@@ -19,8 +19,9 @@ Models did all of this. Each reader had not written what it read.
 | Reserved places and the search for paths | squeezer-1 and 3. Its load never made a node refuse marks. |
 | The keepers' budgets, notices, reports' memory and a replica's seats | sleuth-1. A roll from 0.9.0 under faults failed none of 4,741 payments, though only five of 80 balances were checked. |
 | Credit for settlements, and bounds on waits | laggard-1 to 3. It ran no cheats or mixed releases. |
+| The fixes of those finds | closer-1, whose own fix has had no tester. Through healthy hubs, 300 settlements took 4 to 5 s. |
 
-The fixes of margin steps, readiness, prober-1 to 3, retrier-1 to 4 and doubter-1 were only read, and most of the console's not at all. The fixes of caller-21 to 24, squeezer-1 and 3, sleuth-1 and laggard-1 hold under their finders' scripts, and had no other tester. Those of laggard-3 and square-1 ran only in the simulator.
+The fixes of margin steps, readiness, prober-1 to 3, retrier-1 to 4 and doubter-1 were only read, and most of the console's not at all. The fixes of caller-21 to 24, squeezer-1 and 3, sleuth-1 and laggard-1 hold under their finders' scripts, and another tester read most of them. That of square-1 ran only in the simulator.
 
 ## The outside check, on 0.9.0
 
@@ -48,7 +49,7 @@ It ran at 2f7db940, before the fixes at the limits, on three cores. A model port
 | The cheat's act 10107 | 26 stale claims | It held. |
 
 **One rule of the port is looser.** `one-outcome` now lets the repeat of an approval lack the code of the request that it started, since the reference promises that code only in the first result.
-A second model read that and agreed. `thaw` and `sleep-rough` were not run.
+Of two models that read it, one agreed. The other takes the reference to promise the code in every result, so the rule or the product is still owed a fix. `thaw` and `sleep-rough` were not run.
 
 ## Changed tests
 
@@ -85,11 +86,12 @@ The testers of the fixes at the limits read the tests that those changed, and fo
 | `SlowExitTest` | Stricter on when a hub collects from a neighbour that says it is late, and looser on pings |
 | `LatePeersTest` | It lost one assertion with the method that it tested. A new case of it, on closes, was later given 40 blocks in place of 16. |
 | `OldMailTest` | Its expected failures now pass as they were written. But its burst needs only 8 of 150 settlements done, and its payout may take twice the promise. |
+| `DisplacedMarksTest` | Its slow hubs had been made faster, with no reason given. They are as slow as before again, and it passes. |
+| `LatePeersTest`, later | Its lines for closes begin with four places, and get five waves to grow in place of three. |
 | The ports of chaser-17's and warden-2's scripts | As strict. They only add `up --begin`. |
 
 Nobody has read the changes to the portfolio's tests for margin-1 and margin-5, or these:
 
-- `SignatureCostTest` expects a close to sign one notice fewer. `RocksCacheTest` [leaves out files that are being deleted](bugs/flake-3.md). The tests of laggard-1's fix and of sleuth-1's.
 - The kept machines' tests read a mark from JSON, and expect new words about absent members.
 - `SecondApprovalOnNetworkTest` waits for a payment and then requires no proposal, where it did the reverse.
 - `TwoCopiesTest` writes a standby's new token itself, since [a standby no longer does](bugs/chaser-4.md). Its assertions are the same.

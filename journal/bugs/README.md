@@ -41,6 +41,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [chaser-18](chaser-18.md): An ask that was refused as overload began its lifetime again.
 - [chaser-19](chaser-19.md): A curve that was dated tomorrow was taken, and shut out today's.
 - [chaser-20](chaser-20.md): Another index's curve closed a portfolio out at known prices.
+- [closer-1](closer-1.md): After earlier settlements, a dead hub was never noticed.
 - [crossing-1](crossing-1.md): Lost proposals closed an honest channel.
 - [delta-1](delta-1.md): After an upgrade, one flipped bit made a node serve an old balance.
 - [delta-2](delta-2.md): One flipped bit and a switchover spoilt a node, its standby and all four keepers.

@@ -73,7 +73,7 @@ class DisplacedMarksTest {
   @Test
   void slowHubsStopNoMarksOnANodeWithTimeToSpare() {
     Stream.concat(Scene.PATH.stream(), Stream.of(Scene.SPARE_HUB))
-        .forEach(hub -> world.host(hub).workTicks = 25);
+        .forEach(hub -> world.host(hub).workTicks = 60);
     long calledAt = call();
 
     assertThat(markUntilMet(false)).isGreaterThan(calledAt + CALL / 2);

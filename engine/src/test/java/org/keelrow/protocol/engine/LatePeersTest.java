@@ -170,6 +170,28 @@ class LatePeersTest implements Credits.Owner {
     }
   }
 
+  @Test
+  void aDeadHubIsNoticedThoughItsLineHasGrownAndTheEndsHasNot() {
+    grants.putAll(Map.of(HUB, PLENTY, END + 1, PLENTY));
+    List<Credit.Subject> earlier = Stream.generate(this::subject).limit(PLENTY).toList();
+    for (int wave = 0; wave < 5; wave++) {
+      List<Credit.Subject> begun =
+          earlier.stream().filter(one -> account.mayClose(one, List.of(HUB), END + 1)).toList();
+      earlier = earlier.stream().filter(one -> !begun.contains(one)).toList();
+      begun.forEach(account::ended);
+      run(1);
+    }
+    earlier.reversed().forEach(account::ended);
+
+    grants.remove(HUB);
+    List<Credit.Subject> left = new ArrayList<>(Stream.generate(this::subject).limit(200).toList());
+    for (int block = 0; block < Params.DEFAULT.window(); block++) {
+      left.removeAll(begun(left));
+      run(1);
+    }
+    assertThat(left).isEmpty();
+  }
+
   private List<Credit.Subject> begun(List<Credit.Subject> closes) {
     return closes.stream().filter(close -> account.mayClose(close, List.of(HUB), END)).toList();
   }
