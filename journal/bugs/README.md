@@ -51,6 +51,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [doubter-2](doubter-2.md): A hung copy that a restore replaced refills blank keepers.
 - [flake-2](flake-2.md): A test expected a proposal to be saved within two seconds.
 - [flake-3](flake-3.md): A test listed a file that RocksDB was deleting.
+- [flake-4](flake-4.md): A test read a keeper's address while it had none.
 - [gadfly-1](gadfly-1.md): One lying keeper kept a standby from taking over.
 - [gadfly-2](gadfly-2.md): One lying keeper turned a restart of a node with a standby into an outage.
 - [gadfly-3](gadfly-3.md): A portfolio's second end tied up five stakes of the first end's.

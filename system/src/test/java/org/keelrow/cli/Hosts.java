@@ -96,6 +96,9 @@ record Hosts(Path folder) {
   static String metrics(Home keeper) {
     try {
       URI monitor = URI.create(Files.readString(keeper.data().resolve("monitor.url")));
+      if (!monitor.isAbsolute()) {
+        return ""; // The file is empty while the keeper has no monitor.
+      }
       try (var page = monitor.resolve("/metrics").toURL().openStream()) {
         return new String(page.readAllBytes(), StandardCharsets.UTF_8);
       }
