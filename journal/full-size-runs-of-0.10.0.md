@@ -1,0 +1,8 @@
+# Full-size runs of 0.10.0
+
+**Questions,** written before any machine was borrowed. Each gets one set of machines and one run, on 8dcfe514.
+
+1. **How long does the full market's exit take on 115 machines?** It [took 30.4 s](exit-on-small-machines.md) on 58931a2d. Since then a pot's wait has gone back from five blocks to two, and the search for paths and the
+   credit for closes have changed. Only the same machines, scenario and power cuts give a figure that compares.
+2. **Does every line of safety hold in the ten large scenarios?** Each needs a machine to itself, and gets one of 8 cores, [as for 0.9.0](large-scenarios-for-0.9.0.md).
+3. **How do `peak`, `margin-day` and `mass-exit` run on a whole 32-core machine?** Ours is busy with other checks, and the manual has only 0.9.0's figures for that.
