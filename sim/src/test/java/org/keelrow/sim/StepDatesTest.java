@@ -9,6 +9,7 @@ import static org.keelrow.sim.Scene.PRICE;
 import static org.keelrow.sim.Scene.STAKE;
 import static org.keelrow.sim.Scene.WINDOW;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -36,6 +37,23 @@ class StepDatesTest {
     Hash contract = goOffAfterSigning(() -> scene.askForForward(3 * LEASE, STAKE));
     comeBack();
     assertDated(contract, Event.Kind.CONTRACT_OPENED);
+  }
+
+  /** Only a simulated party can sign so early. */
+  @Test
+  void anOpenThatIsSignedInBlockZeroAndArrivesLate() {
+    List<Wires.Letter> held = new ArrayList<>();
+    scene.world.wires.gates.add(
+        letter -> !(letter.message() instanceof ContractMessage.Propose && held.add(letter)));
+    Clients.Request open = scene.askForForward(3 * LEASE, STAKE);
+    scene.world.run(3);
+    scene.world.wires.deliver(held.getFirst());
+    Hash contract = scene.done(open).contract();
+    scene.world.run(1);
+
+    assertThat(List.of(ALICE, BOB))
+        .map(end -> event(end, contract, Event.Kind.CONTRACT_OPENED).signedAt())
+        .containsOnly(1L);
   }
 
   @Test

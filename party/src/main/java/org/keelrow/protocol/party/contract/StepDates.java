@@ -20,12 +20,12 @@ import org.keelrow.protocol.party.contract.UntoldSteps.Untold;
 final class StepDates {
   private StepDates() {}
 
-  /** The message for a proposal. A mark or a payment names no block, so that it waits for none. */
+  /** A mark or a payment names no block, so that it waits for none. That is written as 0. */
   static ContractMessage.Propose propose(
       ContractContext c, ContractState contract, Proposal<ContractVersion, Step> proposal) {
     boolean names = proposal.version().settled() || isBooked(c, contract, proposal.changes());
     return new ContractMessage.Propose(
-        names ? ofOwn(c, contract, proposal.changes()) : 0, proposal);
+        names ? Math.max(1, ofOwn(c, contract, proposal.changes())) : 0, proposal);
   }
 
   /** The block of steps that this end has proposed. */
