@@ -83,14 +83,12 @@
 | While the ledger makes no blocks, `keeper_change` stays, and its words blame the keepers. | Seen |
 | A standby closes a keeper's connection after a reply that took over 10 s. A start refuses a full copy once its keepers agree, even if it lacks a recovery's mark. The copy over an old disk has not run on real processes since [gadfly-2](bugs/gadfly-2.md)'s fix. | By reading |
 | An emptied founder with a stale config may give a replaced replica its seat back, after the runbook's copy of `data`. | By reading |
-| The repeat of an approval is `DONE` with no code, where its first result said that the approved payment had failed. The reference can be read either way. | Seen |
 | An end that asks for something after a restart may book a step on a later day than its proposer. | By reading |
 | A command that a takeover cancels exits with 4, and may ask "is it http?". `contract withdraw` ignores `--ask` if it finds no contract. | Seen; by reading |
 | After nine power cuts in a row of one node, its peer's marks were done at their usual rate only 15 to 25 s after it was ready. | Seen, and not traced |
 | A settlement and a move of one contract send each other to the back of the queue for credit. On a fast clock, an end that is behind with its own work can miss a mandated lease's deadline. | By reading |
 | A drill's audit once found a missed deadline (dark-1). It has no excuse for a path on which nobody ran, and is probably wrong there. The run's record is lost. | By reading |
 | A second margin step out of an unjudged pot waits for the pot's verdict, which is most of a drill's call (pots-1). With 51 pots it took 7 blocks. The 70 s of one drill did not repeat. | Seen |
-| Two ends book an open on different days if it was signed in block 0, which also stands for no block. Seed 744564 of the simulator fails on that, with or without the fixes at the limits. | One seed of 43,000; its cause by reading |
 | A hub that is only paused counts as dead after eight blocks, so a burst of closes may reach it unpaced. A stuck try holds a contract's place at a hub against its next one. | By reading |
 | Several tests on networks open contracts for March 2027, and may fail from then on. | By reading |
 

@@ -9,6 +9,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [appraiser-3](appraiser-3.md): A row for a month's last days was taken for the whole month.
 - [appraiser-4](appraiser-4.md): Rows that their own columns marked as dead still opened.
 - [appraiser-5](appraiser-5.md): The check of a correction named the wrong price, and refused a file for the node's own.
+- [auditor-1](auditor-1.md): An approval and its repeat had different codes.
 - [brink-1](brink-1.md): A day of busy trading makes a node refuse its counterparty's margin steps.
 - [brink-2](brink-2.md): Marks that waited for a sleeping counterparty silenced every stream of their token.
 - [brink-3](brink-3.md): A stranger's stuck leases keep out a large margin step.
@@ -129,6 +130,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [screen-10](screen-10.md): A margin call offered buttons that could only fail.
 - [screen-11](screen-11.md): A portfolio's first open was refused with no time given.
 - [screen-12](screen-12.md): Outcomes that came together could not be read.
+- [seeds-3](seeds-3.md): Two ends dated an open differently if it was signed in block 0.
 - [sly-1](sly-1.md): One claim blinded all of a sleeper's keepers.
 - [sly-2](sly-2.md): One lying keeper crashed a node that had lost its disk.
 - [sly-3](sly-3.md): A hub that kept a trader's mail old could withhold its payout.

@@ -6,7 +6,7 @@
 
 **Cause.** An approval is done whatever becomes of its request. The node waited for that request, and dropped its answer.
 
-**Fix.** The approval's result says how the request stands, in its `detail` and `code`, so the command line says so too. The console shows a failure in red.
+**Fix.** The approval's result says how the request stands, in its `detail`, so the command line says so too. The console shows a failure in red.
 
 I first meant the console to repeat the request, to hear its outcome. A repeat under the approver's token could have been taken for a new request.
 

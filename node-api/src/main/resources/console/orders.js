@@ -11,6 +11,7 @@ const pause = (ms) => new Promise((resume) => setTimeout(resume, ms));
 
 /** How a request ends when its own party takes it back, which is no bad news. */
 const WITHDRAWN = 'withdrawn by this end';
+const APPROVED_IN_VAIN = 'It is approved, but it failed';
 
 /** What has not ended. An order is one form's commands, which are sent in turn. A reload keeps them. */
 let orders = JSON.parse(sessionStorage.getItem(KEPT) ?? '[]');
@@ -58,7 +59,7 @@ async function follow(order, wasSent, onPending = () => {}) {
         const { outcome, code, detail } = result.outcome === 'DONE' && command.decide?.approve ? await stepOf(party, command.decide) : result;
         remarks = detail;
         if (!orders.includes(order)) return;
-        if (command.countersign && outcome === 'DONE' && code !== 'NO_ERROR') throw new Error(detail);
+        if (command.countersign && detail.startsWith(APPROVED_IN_VAIN)) throw new Error(detail);
         if (outcome === 'DONE') break;
         if (code === 'REJECTED' && detail === WITHDRAWN) return notice('plain', `${nameOf(order)}: ${WITHDRAWN}.`);
         if (outcome === 'FAILED') throw new Error(`${part > 0 ? 'Only its first step was done. ' : ''}${code}: ${detail}`);

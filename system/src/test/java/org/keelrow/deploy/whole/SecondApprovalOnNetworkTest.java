@@ -98,6 +98,18 @@ class SecondApprovalOnNetworkTest extends ApiOnNetworkTestBase {
   }
 
   @Test
+  void anApprovalAndItsRepeatHaveOneOutcomeAndCodeThoughThePaymentFails() throws Exception {
+    guard(0);
+    Request tooMuch = request("alice", PAY.formatted(2 * summary("alice").getLedger().getFree()));
+    Request approval = decision(held(clerk, tooMuch), true);
+    for (Result each : List.of(finish(ben, approval), finish(ben, approval))) {
+      assertThat(each.getOutcome()).isEqualTo(Outcome.DONE);
+      assertThat(each.getCode()).isEqualTo(ErrorCode.NO_ERROR);
+    }
+    assertThat(finish(clerk, tooMuch).getOutcome()).isEqualTo(Outcome.FAILED);
+  }
+
+  @Test
   void theOtherEndHearsOfNoDealBeforeItsApproval() throws Exception {
     guard(0);
     String forward = "open { peer: '%s' confirm: true reference: '%s' %s }";

@@ -410,9 +410,7 @@ public final class Commands {
       StepResults.addRemarks(result, terms, side, done);
     }
     if (done.started() instanceof Reply.Failed failed && !failed.code().isTransient()) {
-      result
-          .setCode(ApiError.codeOf(failed.code()))
-          .setDetail("It is approved, but it failed: %s.".formatted(failed.detail()));
+      result.setDetail("It is approved, but it failed: %s.".formatted(failed.detail()));
     } else if (done.started() != null) {
       result.setDetail(
           done.started() instanceof Reply.Done ? "It has happened." : "It is still under way.");
