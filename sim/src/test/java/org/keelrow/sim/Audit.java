@@ -58,7 +58,7 @@ final class Audit {
       Check.NO_BOND_LOST.that(lost == 0, "%s lost %d in bonds", host, lost);
       checkSignedOnce(host.account);
       Bookkeeping.checkStatement(world, host);
-      new ReplyAudit(world, clients, host.account).run(treasuries.count(host.account));
+      new ReplyAudit(world, clients, host.account).run(treasuries.heights(host.account));
     }
     archive.contracts.values().forEach(terms -> Bookkeeping.checkPayments(world, clients, terms));
     archive.contracts.values().forEach(terms -> StepEventAudit.check(world, clients, terms));

@@ -18,6 +18,8 @@ import org.keelrow.protocol.command.LeaseView;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.Amounts;
+import org.keelrow.protocol.doc.LeaseVersion;
+import org.keelrow.protocol.doc.Mandate;
 import org.keelrow.protocol.doc.Verdict;
 import org.keelrow.rules.BalancePayment;
 import org.keelrow.rules.BalanceRules;
@@ -86,12 +88,13 @@ final class CashOut {
 
   /** Every contract matures and every lease ends, whether or not the cheats take part. */
   void awaitTheEnd() {
-    List<Hash> forged =
-        honestLeases().filter(this::isOnForgedMandates).map(LeaseView::address).toList();
+    List<LeaseView> mandated = honestLeases().filter(this::isOnForgedMandates).toList();
+    List<Hash> forged = mandated.stream().map(LeaseView::address).toList();
+    long last = mandated.stream().mapToLong(CashOut::mandatesEnd).max().orElse(0);
     Predicate<LeaseView> excused = lease -> forged.contains(lease.address());
     awaitTheEnd(excused);
     world.runUntil(
-        9L * world.plan.params().lease(),
+        Math.clamp(last - world.height(), 0, 9L * world.plan.params().lease()),
         () -> honestLeases().filter(excused).noneMatch(it -> it.stage() == LeaseView.Stage.ACTIVE));
     if (unfinished(_ -> false).isPresent()) {
       awaitTheEnd(_ -> false);
@@ -185,9 +188,15 @@ final class CashOut {
         || world.plan.isHonest(lease.terms().parties().getLast())) {
       return false;
     }
-    var both = requireNonNull(lease.term()).mandates();
-    long beyond = world.height() + 2L * world.plan.params().lease();
-    return !both.isEmpty() && both.stream().allMatch(mandate -> mandate.last() > beyond);
+    return mandatesEnd(lease) > world.height() + 2L * world.plan.params().lease();
+  }
+
+  /** The last deadline that both ends of an active lease have allowed. */
+  static long mandatesEnd(LeaseView lease) {
+    return requireNonNull(lease.term()).mandates().stream()
+        .mapToLong(Mandate::last)
+        .min()
+        .orElse(((LeaseVersion.Active) lease.term().version()).deadline());
   }
 
   private Stream<LeaseView> honestLeases() {

@@ -192,9 +192,8 @@ class CreditsTest {
       }
       world.run(1);
     }
-    long settled = world.clock.now() - blocks / 2 * Clock.BLOCK;
-    long done = flood.stream().filter(one -> one.isDone() && one.endedAt > settled).count();
-    assertThat(done).isGreaterThan(aBlock * blocks / 2 * 9 / 10);
+    long done = flood.stream().filter(Clients.Request::isDone).count();
+    assertThat(done).isGreaterThan(aBlock * blocks * 9 / 10);
     assertThat(refusals).hasSizeGreaterThan(flood.size() * 2 / 3);
   }
 

@@ -89,7 +89,7 @@ class EmptyChannelTest {
     run(2 * LONGEST_WINDOW, closed(1, 0), decided(false));
     assertThat(contract().phase()).isEqualTo(ContractView.Phase.LIVE);
     run(2 * LONGEST_WINDOW, closed(0, 0));
-    assertPaid(STAKE);
+    assertPaid(STAKE, true);
     List<String> texts = new ArrayList<>();
     views.events(0, event -> texts.add(event.text()));
     assertThat(texts).contains(Event.IN_DOUBT).doesNotContain(Event.STALE);
@@ -110,8 +110,13 @@ class EmptyChannelTest {
   }
 
   private void assertPaid(long cents) {
+    assertPaid(cents, false);
+  }
+
+  private void assertPaid(long cents, boolean inDoubt) {
     assertThat(contract().phase()).isEqualTo(ContractView.Phase.ENDED);
     assertThat(contract().payout()).isEqualTo(cents);
+    assertThat(contract().isPayoutInDoubt()).isEqualTo(inDoubt);
     assertThat(requireNonNull(views.lease(lease.address())).locked()).isZero();
     List<Event> events = new ArrayList<>();
     views.events(0, events::add);

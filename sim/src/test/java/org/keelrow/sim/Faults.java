@@ -22,6 +22,8 @@ import org.keelrow.rules.BalanceTerms;
 
 /** Bad luck, by the plan's weather. It keeps within what the promises assume of the keepers. */
 final class Faults {
+  boolean pausesSleepers = true;
+
   private final World world;
   private final Dice dice;
   private final Map<List<Integer>, Long> cutUntil = new HashMap<>();
@@ -92,12 +94,17 @@ final class Faults {
     }
   }
 
-  /** Its keepers run elsewhere, and stay awake. */
+  /** It is stopped, or paused with its mail held. Its keepers run elsewhere, and stay awake. */
   private void sleep(Host host) {
     long end = world.plan.blocks() * Clock.BLOCK;
     long from = dice.between(0, world.plan.isLong() && dice.percent(60) ? end / 8 : end / 2);
-    world.clock.at(from, host::kill);
-    world.clock.at(dice.between((from + end) / 2, end - 1), host::start);
+    long until = dice.between((from + end) / 2, end - 1);
+    if (pausesSleepers && (world.plan.seed() / 10 + host.account) % 2 != 0) {
+      world.clock.at(from, () -> host.pause(until - from - host.feedTicks));
+    } else {
+      world.clock.at(from, host::kill);
+      world.clock.at(until, host::start);
+    }
   }
 
   /** Often their node dies with them, so that it starts from what they have left. */

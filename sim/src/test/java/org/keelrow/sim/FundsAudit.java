@@ -36,6 +36,12 @@ final class FundsAudit {
 
   private long loneTo;
 
+  /** The least that the account held while a lone withdrawal was still to be put back. */
+  private long leastFree = Long.MAX_VALUE;
+
+  /** Whether a sweep left it with less than that was. */
+  private boolean wasSwept;
+
   FundsAudit(World world, List<Clients.Request> requests, int account, Status.Channel channel) {
     this.world = world;
     this.requests = requests;
@@ -43,8 +49,9 @@ final class FundsAudit {
     this.channel = channel;
   }
 
-  void run() {
-    readTheLedger();
+  /** For a party that swept its account in these blocks. */
+  void run(List<Long> sweeps) {
+    readTheLedger(sweeps);
     for (Clients.Request request : requests) {
       if (request.command instanceof Command.Deposit(int id, long cents) && id == channel.id()) {
         checkCount(request.command, "deposits of " + cents);
@@ -58,12 +65,13 @@ final class FundsAudit {
     }
   }
 
-  private void readTheLedger() {
+  private void readTheLedger(List<Long> sweeps) {
     Side side = channel.sideOf(account);
     long deposited =
         isFromGenesis() ? world.genesis.channels().get(channel.id()).deposits().of(side) : -1;
     long withdrawn = 0;
     long askedAlone = 0;
+    long toPutBack = 0;
     for (var encoded : world.chain.postings.after(account, 0)) {
       Posting posting = In.decode(encoded.bytes(), Posting::read);
       for (Status.Channel now : posting.channels()) {
@@ -72,7 +80,10 @@ final class FundsAudit {
         }
         if (deposited >= 0 && now.deposited().of(side) > deposited) {
           deposits.add(now.deposited().of(side) - deposited);
-          noteIfAsked(new Command.Deposit(channel.id(), deposits.getLast()), posting.height());
+          if (!noteIfAsked(
+              new Command.Deposit(channel.id(), deposits.getLast()), posting.height())) {
+            toPutBack -= deposits.getLast();
+          }
         }
         long paid = now.withdrawn().of(side) - withdrawn;
         deposited = now.deposited().of(side);
@@ -82,6 +93,7 @@ final class FundsAudit {
           if (!noteIfAsked(new Command.Withdraw(channel.id(), paid), posting.height())
               && now.lone().count() > askedAlone) {
             alone.add(paid);
+            toPutBack += paid;
             askedAlone = now.lone().count();
           }
         }
@@ -91,6 +103,10 @@ final class FundsAudit {
           loneFrom = withdrawn;
           loneTo = now.lone().total();
         }
+      }
+      if (toPutBack > 0 && posting.balance() instanceof Status.Balance balance) {
+        leastFree = Math.min(leastFree, balance.free());
+        wasSwept |= sweeps.contains(posting.height()) && balance.free() < toPutBack;
       }
     }
   }
@@ -143,12 +159,14 @@ final class FundsAudit {
             && unasked <= sum(alone)
             && putBack >= 0
             && putBack <= unasked
-            && (isSumOfSome(putBack, alone) || mayHaveNothingToSpare()),
-        "%s withdrew %d and deposited %d unasked, with lone withdrawals of %s: %s",
+            && (isSumOfSome(putBack, alone) || (wasShort() && !wasSwept)),
+        "%s withdrew %d and deposited %d unasked, with lone withdrawals of %s, and had %d or more%s: %s",
         world.host(account),
         unasked,
         putBack,
         alone,
+        leastFree,
+        wasSwept ? " after sweeping them" : "",
         channel);
   }
 
@@ -161,11 +179,16 @@ final class FundsAudit {
     return isSumOfSome(cents - parts.getFirst(), rest) || isSumOfSome(cents, rest);
   }
 
-  /** A hub puts back only what its account can spare, and a sweep leaves little there. */
-  private boolean mayHaveNothingToSpare() {
-    return world.plan.isPoor(account)
-        || asked(
-            command -> command instanceof Command.SetPolicy set && set.policy().sweep() != null);
+  /**
+   * A hub puts back only what its account can spare. It keeps twice the reserve for its leases and
+   * channels, and room for a hundred more.
+   */
+  private boolean wasShort() {
+    long leases =
+        world.archive.leases.values().stream().filter(it -> it.parties().contains(account)).count();
+    long channels =
+        world.chain.channels().stream().filter(it -> it.accounts().contains(account)).count();
+    return leastFree <= (2 * (leases + channels) + 100) * Plan.RESERVE;
   }
 
   /** The policy moves money that no client asked for. */

@@ -7,6 +7,7 @@ import static org.keelrow.sim.Scene.ALICE;
 import static org.keelrow.sim.Scene.PATH;
 import static org.keelrow.sim.Scene.STAKE;
 
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.keelrow.protocol.chain.Item;
@@ -14,6 +15,7 @@ import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.LeaseView;
+import org.keelrow.protocol.command.Policy;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.command.Route;
 import org.keelrow.protocol.crypto.Hash;
@@ -25,6 +27,9 @@ class FundsAuditTest {
   private static final int HUB = PATH.getFirst();
   private static final int WINDOW = 12;
   private static final int LEASE = 80 * WINDOW;
+
+  /** Enough for the hub's reserve, and less than it has withdrawn. */
+  private static final long LEFT = 10 * Plan.RESERVE;
 
   private final Scene scene =
       new Scene(
@@ -47,12 +52,39 @@ class FundsAuditTest {
 
   @Test
   void aDepositOfACentThatNoClientWasToldOf() {
-    Status.Channel channel = world.chain.channel(id);
-    world.chain.submitNow(
-        HUB, new Item.Deposit(id, channel.deposited().of(channel.sideOf(HUB)) + 1));
-    world.run(2);
+    putBackACent();
 
     assertThatThrownBy(this::audit).hasMessageContaining("deposited 1 unasked");
+  }
+
+  @Test
+  void aPartThatIsPutBackByAHubThatSweepsAndIsNotShort() {
+    sweepDownTo(world.chain.balance(HUB).free());
+    putBackACent();
+
+    assertThatThrownBy(this::audit).hasMessageContaining("deposited 1 unasked");
+  }
+
+  @Test
+  void aPartThatIsPutBackByAHubThatHasSweptTheRest() {
+    sweepDownTo(world.chain.balance(HUB).free());
+    long cents = world.chain.balance(HUB).free() - LEFT;
+    world.chain.submitNow(HUB, new Item.Transfer(0, world.plan.accomplice(), cents, "sweep"));
+    world.run(1);
+    List<Long> sweeps = List.of(world.height());
+    putBackACent();
+
+    assertThatThrownBy(() -> new ReplyAudit(world, scene.clients, HUB).run(sweeps))
+        .hasMessageContaining("after sweeping them");
+  }
+
+  @Test
+  void aPartIsEnoughFromAHubWhoseOwnerHasSpentTheRest() {
+    long cents = world.chain.balance(HUB).free() - LEFT;
+    scene.done(scene.clients.ask(HUB, new Command.Transfer(ALICE, cents, "")));
+    putBackACent();
+
+    assertThatCode(this::audit).doesNotThrowAnyException();
   }
 
   @Test
@@ -74,6 +106,27 @@ class FundsAuditTest {
     assertThat(cashOut.isWithdrawnForGood(lease)).isFalse();
     world.host(ALICE).retire();
     assertThat(cashOut.isWithdrawnForGood(lease)).isTrue();
+  }
+
+  private void sweepDownTo(long keep) {
+    Policy usual = world.host(HUB).policy;
+    var sweep = new Policy.Sweep(world.plan.accomplice(), keep);
+    var policy =
+        new Policy(
+            usual.trading(),
+            usual.lending(),
+            usual.rebalancing(),
+            usual.trustLimits(),
+            sweep,
+            null);
+    scene.done(scene.clients.ask(HUB, new Command.SetPolicy(policy)));
+  }
+
+  private void putBackACent() {
+    Status.Channel channel = world.chain.channel(id);
+    world.chain.submitNow(
+        HUB, new Item.Deposit(id, channel.deposited().of(channel.sideOf(HUB)) + 1));
+    world.run(2);
   }
 
   private void audit() {

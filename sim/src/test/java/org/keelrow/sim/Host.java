@@ -91,6 +91,9 @@ final class Host {
 
   BiConsumer<Long, Reply> onReply = (_, _) -> {};
 
+  /** The last block that it missed and whose posting it was never given. */
+  long lastGap;
+
   private final World world;
   private @Nullable PartyProcess current;
 
@@ -244,11 +247,15 @@ final class Host {
 
   /** A cheat's party gets none, since they would show it what its blinkers hide. */
   List<Posting> postingsAfter(long height) {
-    return blinkers.equals(NO_BLINKERS)
-        ? world.chain.postings.after(account, height).stream()
+    if (!blinkers.equals(NO_BLINKERS)) {
+      return List.of(Posting.gap(0));
+    }
+    List<Posting> postings =
+        world.chain.postings.after(account, height).stream()
             .map(posting -> In.decode(posting.bytes(), Posting::read))
-            .toList()
-        : List.of(Posting.gap(0));
+            .toList();
+    postings.stream().filter(Posting::isGap).forEach(gap -> lastGap = gap.height());
+    return postings;
   }
 
   /** The party's saved records. */

@@ -1,6 +1,7 @@
 package org.keelrow.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.keelrow.sim.Scene.ALICE;
 import static org.keelrow.sim.Scene.BOB;
@@ -154,6 +155,17 @@ class IssuersTest {
         .isInstanceOfSatisfying(
             Reply.Failed.class, failed -> assertThat(failed.code()).isEqualTo(Refusal.TOO_OLD));
     sign(ALICE, IssuerOrder.issue(bank, ALICE, 5, "IN-2"));
+    new ReplyAudit(world, scene.clients, ALICE).run();
+  }
+
+  @Test
+  void theAuditTakesNoSignatureAsTooOldUnlessABlockWasMissed() {
+    Clients.Request signed = signAndSleep(IssuerOrder.issue(bank, ALICE, 100, "IN-1"));
+    wakeFor(signed);
+    signed.outcome = new Reply.Failed(Refusal.TOO_OLD, "planted");
+
+    assertThatThrownBy(new ReplyAudit(world, scene.clients, ALICE)::run)
+        .hasMessageContaining("no block was missed");
   }
 
   @Test

@@ -293,7 +293,7 @@ class LoneWithdrawalsTest {
   private void auditAsDone(long cents) {
     var request = new Clients.Request(ALICE, "planted", new Command.Withdraw(id, cents), 0, 0);
     request.outcome = Reply.Done.with(world.height());
-    new FundsAudit(world, List.of(request), ALICE, channel()).run();
+    new FundsAudit(world, List.of(request), ALICE, channel()).run(List.of());
   }
 
   @Test

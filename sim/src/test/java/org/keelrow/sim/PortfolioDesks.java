@@ -156,7 +156,7 @@ final class PortfolioDesks {
     isOver = true;
   }
 
-  /** No honest end shows such a portfolio, but an honest hub may rightly lend until it matures. */
+  /** No honest end shows such a portfolio, but a hub may lend for as long as both ends allow. */
   private boolean isLentToTwoCheats(ContractTerms terms) {
     return !world.plan.isHonest(terms.first())
         && !world.plan.isHonest(terms.second())
@@ -165,7 +165,8 @@ final class PortfolioDesks {
             .anyMatch(
                 lease ->
                     lease.stage() == LeaseView.Stage.ACTIVE
-                        && lease.terms().contract().equals(terms.address()));
+                        && lease.terms().contract().equals(terms.address())
+                        && world.height() <= CashOut.mandatesEnd(lease));
   }
 
   /** Mostly a trade near the curve, whose id has sometimes been used. */

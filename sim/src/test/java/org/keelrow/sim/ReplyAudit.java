@@ -37,11 +37,11 @@ final class ReplyAudit {
   }
 
   void run() {
-    run(0);
+    run(List.of());
   }
 
-  /** For a party that has also made so many transfers to its treasury. */
-  void run(long sweeps) {
+  /** For a party that has also made transfers to its treasury, in these blocks. */
+  void run(List<Long> sweeps) {
     for (Clients.Request request : requests) {
       switch (request.command) {
         case Command.Open _ -> checkStep(request, request.contract());
@@ -57,25 +57,28 @@ final class ReplyAudit {
         done(
             command ->
                 command instanceof Command.Transfer || command instanceof Command.ToIssuer ? 1 : 0);
-    // A signature that a block has refused uses up a number too, as does one in a missed block.
-    long refused =
-        requests.stream()
-            .filter(
-                request ->
-                    request.command instanceof Command.ToIssuer(Item.Endorse _, _)
-                        && request.outcome instanceof Reply.Failed(Refusal code, _, _)
-                        && (code == Refusal.WRONG_STATE
-                            || code == Refusal.NOT_FOUND
-                            || code == Refusal.TOO_OLD))
-            .count();
-    long made = world.chain.balance(account).transfers() - refused - sweeps;
+    long refused = requests.stream().filter(this::usedANumberInVain).count();
+    long made = world.chain.balance(account).transfers() - refused - sweeps.size();
     Check.REPLIES_TRUE.that(
         made == sent, "%s made %d transfers and reported %d", world.host(account), made, sent);
     for (Status.Channel channel : world.chain.channels()) {
       if (channel.accounts().contains(account)) {
-        new FundsAudit(world, requests, account, channel).run();
+        new FundsAudit(world, requests, account, channel).run(sweeps);
       }
     }
+  }
+
+  /** A signature that a block has refused uses up a number too, as does one in a missed block. */
+  private boolean usedANumberInVain(Clients.Request request) {
+    if (!(request.command instanceof Command.ToIssuer(Item.Endorse _, _)
+        && request.outcome instanceof Reply.Failed(Refusal code, _, _))) {
+      return false;
+    }
+    Check.REPLIES_TRUE.that(
+        code != Refusal.TOO_OLD || world.host(account).lastGap > request.sentIn,
+        "no block was missed since %s",
+        request);
+    return code == Refusal.WRONG_STATE || code == Refusal.NOT_FOUND || code == Refusal.TOO_OLD;
   }
 
   /** The cents that this party's clients were told had left its account. */

@@ -17,6 +17,7 @@ final class Schedule {
   private boolean hasPortfolios;
   private boolean hasSweeps;
   private boolean aims;
+  private boolean pausesSleepers = true;
 
   Schedule(Plan plan, @Nullable Consumer<String> lines) {
     this(plan, StandardRules.BOOK.latest(), lines);
@@ -44,11 +45,12 @@ final class Schedule {
 
   /**
    * For {@link FundingAudit}, which stops judging a hub whose owner sets another policy. It has no
-   * aims, so that its kept seeds hold their course.
+   * aims and pauses no sleeper, so that its kept seeds hold their course.
    */
   Schedule withoutSweeps() {
     hasSweeps = false;
     aims = false;
+    pausesSleepers = false;
     return this;
   }
 
@@ -83,6 +85,7 @@ final class Schedule {
     new ExitCosts(world).watch();
     prelude.run();
     Faults faults = new Faults(world);
+    faults.pausesSleepers = pausesSleepers;
     weather.accept(faults);
     Workload workload = new Workload(world, clients);
     Cheats cheats = new Cheats(world, clients, workload);

@@ -136,7 +136,9 @@ enum Situation {
   A_WITHDRAWAL(run -> did(run, Command.Withdraw.class)),
   A_TRANSFER(run -> did(run, Command.Transfer.class)),
   A_THIRD_SWEEP(
-      run -> run.world.honest().stream().anyMatch(host -> run.treasuries.count(host.account) > 2)),
+      run ->
+          run.world.honest().stream()
+              .anyMatch(host -> run.treasuries.heights(host.account).size() > 2)),
   A_LONE_WITHDRAWAL(
       run ->
           run.world.honest().stream()

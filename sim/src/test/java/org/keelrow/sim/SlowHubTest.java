@@ -62,9 +62,8 @@ class SlowHubTest {
   void aCrowdIsSlowedToWhatTheHubCanDo() {
     flood(10);
     assertThat(opens).allMatch(Clients.Request::isDone);
-    // The first wave is let in unasked, and takes so long that it is repeated all the same.
-    assertThat(count(LeaseMessage.Offer.class)).isLessThan(opens.size() * 7 / 4);
-    assertThat(count(LeaseMessage.Signatures.class)).isLessThan(opens.size() * 7 / 4);
+    assertThat(count(LeaseMessage.Offer.class)).isLessThan(opens.size() * 3 / 2);
+    assertThat(count(LeaseMessage.Signatures.class)).isLessThan(opens.size() * 3 / 2);
   }
 
   @Test

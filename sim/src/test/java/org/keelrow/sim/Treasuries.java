@@ -1,5 +1,6 @@
 package org.keelrow.sim;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,13 +20,14 @@ final class Treasuries {
     /** Under each number, the last item that the ledger queued. An earlier one has expired. */
     final Map<Long, Item.Sequenced> queued = new HashMap<>();
 
+    final List<Long> heights = new ArrayList<>();
+
     long keep;
 
     /** The most that the account has held since it last used a number. */
     long most;
 
     long numbersUsed;
-    long count;
     long cents;
   }
 
@@ -56,8 +58,9 @@ final class Treasuries {
     world.chain.watchers.add(_ -> byParty.forEach(this::onBlock));
   }
 
-  long count(int account) {
-    return byParty.getOrDefault(account, new Swept()).count;
+  /** The blocks in which this party swept. */
+  List<Long> heights(int account) {
+    return byParty.getOrDefault(account, new Swept()).heights;
   }
 
   long cents(int account) {
@@ -100,7 +103,7 @@ final class Treasuries {
             swept.most,
             swept.keep,
             transfer);
-        swept.count++;
+        swept.heights.add(world.height());
         swept.cents += transfer.amount();
       }
       swept.numbersUsed = balance.transfers();
