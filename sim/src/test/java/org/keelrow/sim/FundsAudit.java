@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.keelrow.protocol.chain.Posting;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.In;
@@ -36,11 +37,12 @@ final class FundsAudit {
 
   private long loneTo;
 
-  /** The least that the account held while a lone withdrawal was still to be put back. */
-  private long leastFree = Long.MAX_VALUE;
+  /** What is left of its lone withdrawals, and whether a sweep has left the account with less. */
+  private long toPutBack;
 
-  /** Whether a sweep left it with less than that was. */
-  private boolean wasSwept;
+  private boolean isSwept;
+  private boolean wasShort;
+  private boolean fellShortByASweep;
 
   FundsAudit(World world, List<Clients.Request> requests, int account, Status.Channel channel) {
     this.world = world;
@@ -71,7 +73,6 @@ final class FundsAudit {
         isFromGenesis() ? world.genesis.channels().get(channel.id()).deposits().of(side) : -1;
     long withdrawn = 0;
     long askedAlone = 0;
-    long toPutBack = 0;
     for (var encoded : world.chain.postings.after(account, 0)) {
       Posting posting = In.decode(encoded.bytes(), Posting::read);
       for (Status.Channel now : posting.channels()) {
@@ -82,7 +83,7 @@ final class FundsAudit {
           deposits.add(now.deposited().of(side) - deposited);
           if (!noteIfAsked(
               new Command.Deposit(channel.id(), deposits.getLast()), posting.height())) {
-            toPutBack -= deposits.getLast();
+            onPutBack(deposits.getLast(), posting.balance());
           }
         }
         long paid = now.withdrawn().of(side) - withdrawn;
@@ -105,9 +106,20 @@ final class FundsAudit {
         }
       }
       if (toPutBack > 0 && posting.balance() instanceof Status.Balance balance) {
-        leastFree = Math.min(leastFree, balance.free());
-        wasSwept |= sweeps.contains(posting.height()) && balance.free() < toPutBack;
+        wasShort |= isShort(balance);
+        isSwept |= sweeps.contains(posting.height()) && balance.free() < toPutBack;
       }
+    }
+  }
+
+  /** A hub that is short gives up the rest, and may sweep again. */
+  private void onPutBack(long cents, Status.@Nullable Balance after) {
+    toPutBack = Math.max(0, toPutBack - cents);
+    fellShortByASweep |= isSwept && toPutBack > 0;
+    isSwept = false;
+    if (toPutBack > 0 && after != null && isShort(after)) {
+      wasShort = true;
+      toPutBack = 0;
     }
   }
 
@@ -159,14 +171,13 @@ final class FundsAudit {
             && unasked <= sum(alone)
             && putBack >= 0
             && putBack <= unasked
-            && (isSumOfSome(putBack, alone) || (wasShort() && !wasSwept)),
-        "%s withdrew %d and deposited %d unasked, with lone withdrawals of %s, and had %d or more%s: %s",
+            && (isSumOfSome(putBack, alone) || (wasShort && !fellShortByASweep)),
+        "%s withdrew %d and deposited %d unasked, with lone withdrawals of %s%s: %s",
         world.host(account),
         unasked,
         putBack,
         alone,
-        leastFree,
-        wasSwept ? " after sweeping them" : "",
+        fellShortByASweep ? " after sweeping them" : "",
         channel);
   }
 
@@ -183,12 +194,12 @@ final class FundsAudit {
    * A hub puts back only what its account can spare. It keeps twice the reserve for its leases and
    * channels, and room for a hundred more.
    */
-  private boolean wasShort() {
+  private boolean isShort(Status.Balance balance) {
     long leases =
         world.archive.leases.values().stream().filter(it -> it.parties().contains(account)).count();
     long channels =
         world.chain.channels().stream().filter(it -> it.accounts().contains(account)).count();
-    return leastFree <= (2 * (leases + channels) + 100) * Plan.RESERVE;
+    return balance.free() <= (2 * (leases + channels) + 100) * Plan.RESERVE;
   }
 
   /** The policy moves money that no client asked for. */
