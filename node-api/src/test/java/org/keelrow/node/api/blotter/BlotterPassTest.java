@@ -29,10 +29,14 @@ import org.keelrow.node.Host;
 import org.keelrow.node.api.ScriptedHost;
 import org.keelrow.node.api.common.Inputs;
 import org.keelrow.node.api.common.Names;
+import org.keelrow.protocol.chain.Block;
+import org.keelrow.protocol.chain.Profile;
+import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.Hash;
+import org.keelrow.protocol.doc.Amounts;
 import org.keelrow.protocol.party.Views;
 import org.keelrow.protocol.store.Records;
 import org.keelrow.protocol.store.Store;
@@ -41,6 +45,8 @@ import org.keelrow.rules.LotUnit;
 /** A blotter over saved rows, whose offers all come to nothing. */
 @Timeout(120)
 class BlotterPassTest {
+  private static final long RATE_PPM = 70_000;
+
   private final NavigableMap<byte[], byte[]> records = new TreeMap<>(Arrays::compareUnsigned);
   private final Set<String> offered = new HashSet<>();
   private final ScriptedHost scripted;
@@ -52,7 +58,9 @@ class BlotterPassTest {
 
   BlotterPassTest(@TempDir Path folder) {
     scripted = new ScriptedHost(folder);
-    scripted.script = this::take;
+    var usual = scripted.script;
+    scripted.script =
+        command -> command instanceof Command.Summarise ? usual.apply(command) : take(command);
     Views views = new Views(ALICE, scripted.network(), new Saved());
     host =
         (Host)
@@ -214,6 +222,55 @@ class BlotterPassTest {
       Thread.sleep(10);
     }
     assertThat(requireNonNull(rows.find("T1")).state()).isEqualTo(State.EXPIRED);
+  }
+
+  @Test
+  void aRowWithNoPriceTakesThePresentOneIfNoRateHasRisenSinceItWasEntered() throws Exception {
+    listAHubThatRoseAt(5);
+    save("entered since", 5);
+    pass();
+    assertThat(limitsOffered()).containsExactly(RATE_PPM);
+  }
+
+  @Test
+  void aRowWithNoPricePaysNothingAfterARise() throws Exception {
+    listAHubThatRoseAt(5);
+    save("entered before", 4);
+    pass();
+    assertThat(limitsOffered()).containsExactly(0L);
+  }
+
+  private void listAHubThatRoseAt(long height) {
+    int hub = 3;
+    var profile = new Profile("hub", "", Hash.ZERO, new Profile.Offer(RATE_PPM, 1, 1000));
+    List<Status> statuses = new ArrayList<>();
+    statuses.add(new Status.Listing(hub, new Blob(new byte[] {3}), 1, profile, height));
+    Amounts funds = new Amounts(1000, 1000);
+    for (int end : List.of(ALICE, BOB)) {
+      statuses.add(
+          new Status.Channel(
+              end,
+              end,
+              hub,
+              0,
+              funds,
+              Amounts.NONE,
+              funds.total(),
+              0,
+              null,
+              false,
+              0,
+              Amounts.NONE));
+    }
+    scripted.directory().apply(new Block(height, false, List.of(), statuses));
+  }
+
+  private List<Long> limitsOffered() {
+    return scripted.submitted.stream()
+        .map(ScriptedHost.Submitted::command)
+        .filter(Command.Open.class::isInstance)
+        .map(open -> ((Command.Open) open).scope().ratePpm())
+        .toList();
   }
 
   private void pass() throws InterruptedException {
