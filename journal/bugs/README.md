@@ -87,6 +87,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [news-6](news-6.md): A period of `11/01/2027` was November, whatever `--date-order` said.
 - [news-7](news-7.md): A forked worker hangs if its parent has a Python client open.
 - [news-8](news-8.md): The new command line said that a running node of 0.8.0 could not be reached.
+- [notary-2](notary-2.md): A hub that had lost its keepers had settlements refused on healthy paths too.
 - [office-1](office-1.md): `post-curve --index` dropped rows, or posted another column.
 - [office-2](office-2.md): A blotter's quarter opened as one month.
 - [office-3](office-3.md): A file with no `book` wiped the books of its trades.

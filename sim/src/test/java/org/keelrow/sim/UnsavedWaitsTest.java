@@ -7,6 +7,7 @@ import static org.keelrow.sim.Scene.STAKE;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,6 +70,26 @@ class UnsavedWaitsTest {
     assertThat(scene.view(ALICE, contract).pending()).isFalse();
     world.host(BOB).each(process -> process.give(engine -> engine.onKeepers(true)));
     scene.done(payment);
+  }
+
+  @Test
+  void aHubThatCannotSaveHoldsUpSettlementsNoLongerThanADeadOne() {
+    Route route = new Route(List.of(HUB), 0, 0, true);
+    List<Clients.Request> opens =
+        Stream.generate(
+                () -> scene.askToOpen(ALICE, route, new Amounts(1000, 1000), PARAMS.lease()))
+            .limit(60)
+            .toList();
+    opens.forEach(scene::done);
+    world.run(WINDOW);
+    stall(HUB, 20 * WINDOW);
+    world.host(HUB).each(process -> process.give(engine -> engine.onKeepers(false)));
+    List<Clients.Request> settlements =
+        opens.stream()
+            .map(open -> scene.clients.ask(ALICE, new Command.Settle(open.contract(), 0L)))
+            .toList();
+    world.run(4 * WINDOW);
+    assertThat(settlements).allMatch(Clients.Request::isDone);
   }
 
   /** Keepers whose disks have failed still seem well to a node that gives them nothing to write. */

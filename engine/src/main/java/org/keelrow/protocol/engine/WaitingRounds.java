@@ -7,10 +7,16 @@ import java.util.Queue;
 import java.util.function.Consumer;
 import org.keelrow.protocol.engine.Credits.Round;
 
-/** The rounds that wait for one peer: first those that protect money, and then by latest height. */
+/**
+ * The rounds that wait for one peer: first those that protect money, and then by latest height.
+ * Closes have none, and their paths take turns, so that a path on which none ends cannot keep all
+ * places.
+ */
 final class WaitingRounds {
   private static final Comparator<Round> BY_LATEST =
-      Comparator.comparingLong(Round::latest).thenComparingLong(Round::order);
+      Comparator.comparingLong(Round::latest)
+          .thenComparingLong(Round::turn)
+          .thenComparingLong(Round::order);
 
   private final Queue<Round> protective = new PriorityQueue<>(BY_LATEST);
   private final Queue<Round> others = new PriorityQueue<>(BY_LATEST);

@@ -12,6 +12,8 @@ import java.util.Queue;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.crypto.Ed25519;
@@ -188,6 +190,24 @@ class LatePeersTest implements Credits.Owner {
     for (int block = 0; block < Params.DEFAULT.window(); block++) {
       left.removeAll(begun(left));
       run(1);
+    }
+    assertThat(left).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {HUB, END + 1})
+  void closesThatNeverEndHoldUpThoseOfAnotherPathOnlyOnce(int healthyHub) {
+    grants.putAll(Map.of(HUB, PLENTY, NEXT_HUB, PLENTY, END + 1, PLENTY));
+    List<Credit.Subject> stuck =
+        new ArrayList<>(Stream.generate(this::subject).limit(200).toList());
+    List<Credit.Subject> left = new ArrayList<>(Stream.generate(this::subject).limit(100).toList());
+    for (int block = 0; block < Params.DEFAULT.window(); block++) {
+      stuck.removeIf(close -> account.mayClose(close, List.of(HUB, NEXT_HUB), END));
+      List<Credit.Subject> begun =
+          left.stream().filter(close -> account.mayClose(close, List.of(healthyHub), END)).toList();
+      left.removeAll(begun);
+      run(1);
+      begun.forEach(account::ended);
     }
     assertThat(left).isEmpty();
   }
