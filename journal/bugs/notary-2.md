@@ -6,7 +6,7 @@
 
 **Cause.** The hub still granted credit, so it counted as neither dead nor late. No close through it ended. Those closes kept the other end's four places, and the healthy ones queued behind them.
 
-**Fix.** Paths take turns for places, so the stuck one holds up others once, for about 20 s, whatever stopped it. And a hub that cannot save answers no ask, so it is found dead. The finder's script now
+**Fix.** Paths take turns for places, so the stuck one holds up others once, for about 20 s, whatever stopped it. A close that waits at an overloaded hub gives the end's place back, where it had kept that for four minutes. A hub that cannot save answers no ask, so it is found dead. The finder's script now
 settles the 20 in 27 s and the 100 in 60 s, on two busy cores.
 
 | option | why not |
@@ -16,5 +16,3 @@ settles the 20 in 27 s and the 100 in 60 s, on two busy cores.
 | A line for each end and path | An end that is off could take all of a hub's places over two paths, as in [laggard-1](laggard-1.md). |
 
 **Tests.** `LatePeersTest.closesThatNeverEndHoldUpThoseOfAnotherPathOnlyOnce` and `UnsavedWaitsTest.aHubThatCannotSaveHoldsUpSettlementsNoLongerThanADeadOne`.
-
-**What is left.** A close keeps its places for four minutes while its hub says that it is late. So by reading, a hub that says so and closes nothing can still have settlements with the same counterparty refused.

@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.keelrow.protocol.chain.Directory;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.crypto.Ed25519;
@@ -195,9 +195,11 @@ class LatePeersTest implements Credits.Owner {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {HUB, END + 1})
-  void closesThatNeverEndHoldUpThoseOfAnotherPathOnlyOnce(int healthyHub) {
-    grants.putAll(Map.of(HUB, PLENTY, NEXT_HUB, PLENTY, END + 1, PLENTY));
+  @CsvSource({"true, false", "false, false", "true, true", "false, true"})
+  void closesThatNeverEndHoldUpThoseOfAnotherPathOnlyOnce(boolean sharesAHub, boolean saysLate) {
+    int healthyHub = sharesAHub ? HUB : END + 1;
+    grants.putAll(
+        Map.of(HUB, PLENTY, NEXT_HUB, saysLate ? CreditMessage.LATE : PLENTY, END + 1, PLENTY));
     List<Credit.Subject> stuck =
         new ArrayList<>(Stream.generate(this::subject).limit(200).toList());
     List<Credit.Subject> left = new ArrayList<>(Stream.generate(this::subject).limit(100).toList());
