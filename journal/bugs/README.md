@@ -59,6 +59,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [gadfly-4](gadfly-4.md): A portfolio's second end chose the first end's hubs.
 - [gadfly-5](gadfly-5.md): A second end that was a block behind took the freeing of a month for a trade.
 - [gadfly-6](gadfly-6.md): One member could fill the heaps of all its keepers.
+- [gauger-1](gauger-1.md): Machines that are too slow for their margin calls still close honest portfolios out.
 - [known9-1](known9-1.md): Overload closed out honest portfolios.
 - [known9-10](known9-10.md): A report of a day before the upgrade to 0.9.0 could be wrong.
 - [known9-11](known9-11.md): `portfolio open` stated twice the move that can bring a call.

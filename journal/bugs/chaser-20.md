@@ -8,6 +8,6 @@
 
 **Cost.** With a weekly index a close-out takes up to a week longer, in which prices can move past the margin.
 
-**Left.** A signed `portfolio.1` keeps its rule. Another index's seals still keep a portfolio open for trades, at a margin that goes by its own index's last prices.
+**Left.** A signed `portfolio.1` keeps its rule, since signed contracts must pay as they did. `PortfolioRulesTest` has an expected failure for that. Another index's seals still keep a portfolio open for trades, at a margin that goes by its own index's last prices.
 
 **Tests.** `PortfolioRulesTest.theSecondVersionClosesOutOnlyAtACurveThatHasItsIndex` and `itWaitsEightDaysForThatCurve`, and the simulator's model with the mutation `portfolio-5-any-curve`.

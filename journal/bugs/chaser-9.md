@@ -6,6 +6,6 @@
 
 **Fix.** In [`portfolio.2`](../portfolio-2.md) every call is made by a curve that counts. So the ends always have 16 hours, and a curve to sign at.
 
-**Left.** A signed `portfolio.1` keeps its rule.
+**Left.** A signed `portfolio.1` keeps its rule, since signed contracts must pay as they did. `PortfolioRulesTest` has an expected failure for that.
 
 **Tests.** `PortfolioRulesTest.theSecondVersionCallsAnOldStateOnlyAtACurve` and `PortfoliosTest.aSilentPublishersFirstCurveMakesACallThatIsMet`.

@@ -2,6 +2,7 @@ package org.keelrow.rules;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import java.lang.reflect.Proxy;
 import java.time.YearMonth;
@@ -11,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.protocol.chain.FixingBook;
 import org.keelrow.protocol.chain.Status;
 import org.keelrow.protocol.codec.Blob;
@@ -28,6 +30,7 @@ import org.keelrow.protocol.rules.MarginRules;
 import org.keelrow.protocol.rules.MarginRules.Footing;
 import org.keelrow.protocol.rules.Refused;
 import org.keelrow.protocol.rules.RuleBook;
+import org.opentest4j.AssertionFailedError;
 
 class PortfolioRulesTest {
   private static final int PUBLISHER = 9;
@@ -180,6 +183,31 @@ class PortfolioRulesTest {
     assertThat(margin().closedOut()).isTrue();
     assertThat(underTheSecond().call())
         .isEqualTo(new Margin.Call(late + 4, Amounts.NONE, late + 20, 0));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "chaser-9: a signed portfolio.1 is closed out by the first curve after a silence",
+      withExceptions = AssertionFailedError.class)
+  void andSoDoesTheFirstVersion() {
+    carryOut(trade(0, 10, PRICE));
+    curve(10 + 31 * DAY, PRICE);
+    book.reach(14 + 31 * DAY);
+    assertFalse(margin().closedOut());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "chaser-20: a signed portfolio.1 is closed out by another index's curve",
+      withExceptions = AssertionFailedError.class)
+  void theFirstVersionClosesOutOnlyAtACurveThatHasItsIndex() {
+    carryOut(trade(0, 10, PRICE));
+    curve(30, PRICE * 85 / 100);
+    book.reach(54);
+    post("P5TC/F", Curves.dateOf(JUNE), PRICE, "day/F");
+    post(Curves.SEAL, Curves.SEAL_DATE, 1, Curves.SEAL_UNIT);
+    book.reach(99);
+    assertFalse(margin().closedOut());
   }
 
   @Test

@@ -1,6 +1,7 @@
 package org.keelrow.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.keelrow.sim.PortfolioScene.AMPLE;
 import static org.keelrow.sim.PortfolioScene.PRICE;
 import static org.keelrow.sim.Scene.ALICE;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Command;
@@ -20,6 +22,7 @@ import org.keelrow.protocol.command.Step;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.rules.ForwardOperation;
 import org.keelrow.rules.PortfolioState;
+import org.opentest4j.AssertionFailedError;
 
 /** Alice has many portfolios called at once, and marks her forwards all the while. */
 class DisplacedMarksTest {
@@ -68,6 +71,16 @@ class DisplacedMarksTest {
 
     assertThat(metAt).isLessThan(calledAt + CALL);
     assertThat(displacedAt).isNotEmpty().allMatch(height -> height <= metAt + 1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "gauger-1: a node opens more portfolios than it can make steps for within one call",
+      withExceptions = AssertionFailedError.class)
+  void andSoOnOneThatIsTooSlowForTheStepsAlone() {
+    alice.workTicks = 70;
+    call();
+    assertTrue(world.runUntil(CALL, () -> portfolios.stream().allMatch(this::isMet)));
   }
 
   @Test
