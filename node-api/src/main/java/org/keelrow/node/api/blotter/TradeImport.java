@@ -251,14 +251,21 @@ final class TradeImport {
 
   /** A new way to write an accent in the index amends a row only if the old one has not worked. */
   private boolean isUnchanged(TradeNote known, Trade entered) {
+    if (known.state() == State.CANCELLED || (hasEnded(known) && lifetimeMs == 0)) {
+      return known.stops(entered);
+    }
     return switch (known.state()) {
       case DIFFERS, RETRYING -> known.trade().differences(entered, matching.nameOf()).isEmpty();
-      case CANCELLED -> known.stops(entered);
       default -> known.trade().isSameAs(entered);
     };
   }
 
-  /** A cancelled row stays so until its terms change, since a daily file may still have it. */
+  /** Whether it is cancelled or has expired, though no pass may have said so yet. */
+  private boolean hasEnded(TradeNote known) {
+    return known.isClosed() || (!known.isOpened() && matching.hasLapsed(known));
+  }
+
+  /** A row that has ended stays so until its terms are new, since any older file may come again. */
   private TradeNote merge(Row row, @Nullable TradeNote known, TradeNote entered) {
     if (entered.state() == State.CANCELLED) {
       return cancel(row, known, entered);
@@ -284,10 +291,18 @@ final class TradeImport {
     if (matching.isOver(entered.trade())) {
       throw TradeFile.problem(row, "the month " + entered.trade().period().first() + " is over");
     }
-    return known == null
-        ? matching.start(entered.with(State.ENTERED, Hash.ZERO, ""), lifetimeMs)
-        : matching.amend(
-            known, entered.with(State.ENTERED, known.contract(), "").standingAs(known), lifetimeMs);
+    if (known == null) {
+      return matching.start(entered.with(State.ENTERED, Hash.ZERO, ""), lifetimeMs);
+    }
+    if (known.ended().stream().anyMatch(entered.trade()::isSameAs)) {
+      throw TradeFile.problem(
+          row,
+          Inputs.quoted(known.id())
+              + " had these terms before it was cancelled or expired, and has others now;"
+              + " to enter them again, give them a new trade id");
+    }
+    TradeNote next = entered.with(State.ENTERED, known.contract(), "");
+    return matching.amend(known, next.amending(known, hasEnded(known)), lifetimeMs);
   }
 
   /** The row keeps the terms that stood, and also stops those that the file names for its side. */

@@ -2,6 +2,7 @@ package org.keelrow.node.api.blotter;
 
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -27,7 +28,8 @@ import org.keelrow.protocol.crypto.Hash;
  * @param contract the one that it opened or that is under way; otherwise zero
  * @param until the last height at which it may be matched; 0 until that is set
  * @param pricedAt the height at which it was entered or renewed
- * @param stopped the terms on which its desk has ever cancelled it, the latest last
+ * @param stopped the terms that it has had or been cancelled on, the latest last. An entry that
+ *     comes twice begins those that were only amended since the row last ended.
  * @param farewells the notices that it still owes to former counterparties
  */
 record TradeNote(
@@ -140,12 +142,10 @@ record TradeNote(
    * With a saved row's lifetime and consent, the terms that it stops and the notices that it owes.
    */
   TradeNote standingAs(TradeNote known) {
-    List<Trade> all =
-        known.state == State.CANCELLED && state != State.CANCELLED
-            ? known.allStopped()
-            : known.stopped;
-    List<Trade> latest =
-        List.copyOf(all.subList(Math.max(0, all.size() - MOST_STOPPED), all.size()));
+    return standingAs(known, known.stopped);
+  }
+
+  private TradeNote standingAs(TradeNote known, List<Trade> terms) {
     return new TradeNote(
         id,
         date,
@@ -156,9 +156,34 @@ record TradeNote(
         detail,
         known.until,
         known.pricedAt,
-        latest,
+        terms,
         known.farewells,
         known.consent);
+  }
+
+  /** In place of a saved row with other terms, which it remembers. */
+  TradeNote amending(TradeNote known, boolean hasEnded) {
+    List<Trade> ended = hasEnded ? known.allStopped() : known.ended();
+    List<Trade> amended = new ArrayList<>(known.allStopped());
+    amended.removeAll(ended);
+    // There must be room for the entry that comes twice, and for the row's own terms.
+    amended = latest(amended, MOST_STOPPED - 2);
+    List<Trade> all = new ArrayList<>(ended);
+    amended.stream().findFirst().ifPresent(all::add);
+    all.addAll(amended);
+    return standingAs(known, latest(all, MOST_STOPPED - 1));
+  }
+
+  /** The other terms that it had before it was last cancelled or expired, and entered again. */
+  List<Trade> ended() {
+    return stopped.stream()
+        .takeWhile(one -> Collections.frequency(stopped, one) == 1)
+        .filter(one -> !one.isSameAs(trade))
+        .toList();
+  }
+
+  private static <T> List<T> latest(List<T> all, int most) {
+    return List.copyOf(all.subList(Math.max(0, all.size() - most), all.size()));
   }
 
   /** With the date and the book of a line. */
@@ -210,7 +235,7 @@ record TradeNote(
         consent);
   }
 
-  /** Whether these terms are no amendment of a cancelled row. */
+  /** Whether these terms are no amendment of a row that has ended. */
   boolean stops(Trade terms) {
     return allStopped().stream().anyMatch(terms::isSameAs);
   }
@@ -249,8 +274,7 @@ record TradeNote(
   }
 
   TradeNote owing(List<Farewell> all) {
-    List<Farewell> latest =
-        List.copyOf(all.subList(Math.max(0, all.size() - MOST_FAREWELLS), all.size()));
+    List<Farewell> latest = latest(all, MOST_FAREWELLS);
     return new TradeNote(
         id, date, book, trade, state, contract, detail, until, pricedAt, stopped, latest, consent);
   }

@@ -520,6 +520,68 @@ class BlotterImportTest extends ScriptedApiTestBase {
         .isEqualTo(BlotterRow.State.ENTERED);
   }
 
+  private static BlotterUpload.Builder priced(int dollars) {
+    return upload(HEADER + GOOD.replace("24.55", String.valueOf(dollars)));
+  }
+
+  /** The row as {@link SavedTrades} finds it after a file with each of these prices. */
+  private TradeNote amended(@Nullable TradeNote row, int hours, int... prices) {
+    for (int price : prices) {
+      row = TradeNote.of(new Blob(imported(priced(price), row, hours).encode()));
+      row = row.stopped().isEmpty() ? row : row.stopping(List.of(row.trade()));
+      assertThat(row.trade().price()).isEqualTo(price * 1000_00L);
+    }
+    return requireNonNull(row);
+  }
+
+  @Test
+  void anOlderFileDoesNotBringBackATradeThatWasAmendedAndThenCancelled() {
+    TradeNote sale = imported(upload(HEADER + GOOD.replace("buy", "sell")), null, 0);
+    TradeNote row = amended(sale, 0, 20, 21, 22).cancelled();
+    for (var older :
+        List.of(upload(HEADER + GOOD.replace("buy", "sell")), priced(20), priced(21))) {
+      TradeImport again = changeBy(older.setLifetimeMs(60_000), row, 1);
+      assertThat(again.changes()).isEmpty();
+      assertThat(again.receipt().getStillCancelled()).isOne();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"EXPIRED", "WAITING", "DIFFERS"})
+  void anOlderFileRenewsALapsedRowOnlyWithALifetime(BlotterRow.State lastSaved) {
+    TradeNote row = amended(null, 0, 20, 21).with(lastSaved, Hash.ZERO, "");
+    assertThat(changeBy(priced(20), row, 25).changes()).isEmpty();
+    TradeNote renewed = imported(priced(20).setLifetimeMs(60_000), row, 25);
+    assertThat(renewed.trade().price()).isEqualTo(20_000_00);
+    assertThat(after(25).next(renewed, List.of()).offer()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anOlderFileDoesNotAmendARowToTermsFromBeforeItEnded(boolean cancelled) {
+    TradeNote row = amended(null, 0, 20, 21);
+    row = cancelled ? row.cancelled() : after(25).next(row, List.of()).note();
+    for (int next : List.of(22, 23, 22, 24, 23)) {
+      row = amended(row, 25, next);
+      for (int older : List.of(20, 21)) {
+        TradeImport again = changeBy(priced(older), row, 25);
+        assertThat(again.changes()).isEmpty();
+        assertThat(again.receipt().getProblems(0).getDetail()).endsWith("a new trade id");
+      }
+    }
+  }
+
+  @Test
+  void aRowThatHasNotEndedCanBeAmendedBackHoweverOftenItWasAmended() {
+    TradeNote row = amended(null, 0, 20);
+    for (int price = 21; price < 60; price++) {
+      row = amended(row, 0, price, price - 1, price);
+    }
+    for (int price = 30; price < 60; price++) {
+      assertThat(changeBy(priced(price), row.cancelled(), 0).changes()).isEmpty();
+    }
+  }
+
   @Test
   void aTradeThatIsBookedAndCancelledAgainStillStopsItsFirstTerms() {
     TradeNote row = imported(upload(HEADER + GOOD), null, 0).cancelled();
