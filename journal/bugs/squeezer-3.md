@@ -9,3 +9,6 @@
 **Fix.** The search takes the price, and leaves out whatever costs more.
 
 **Test.** `PathsTest.aDearPathWithNoDoubtsHidesNoneWithinThePrice`.
+
+**The same mistake elsewhere.** A model then showed it in the simulator for a lease that was too dear to renew, within ten windows of a failed try. The owner was asked to accept 24% beside a path at 2%, and the contract moved only later.
+`MovePaths.price` now searches within the price first, for renewals and margin steps alike. `HiddenPathsTest` shows it. That case was not run on real processes.

@@ -135,10 +135,11 @@ final class HubPrices {
    * The backing lease cannot be renewed at this price, so the contract moves or its owner is asked.
    */
   static void onTooDear(ContractContext c, ContractState contract, Hash lease, long asked) {
-    if (ContractMoves.current(contract) == null
-        && !(cheapestOther(c, contract) <= limit(c, contract)
-            && ContractMoves.leave(c, contract, lease))) {
-      askOwner(c, contract, Math.min(asked, cheapestOther(c, contract)));
+    if (ContractMoves.current(contract) == null) {
+      long other = cheapestOther(c, contract);
+      if (other > limit(c, contract) || !ContractMoves.leave(c, contract, lease)) {
+        askOwner(c, contract, Math.min(asked, other));
+      }
     }
   }
 
@@ -171,9 +172,9 @@ final class HubPrices {
     } catch (Refused _) {
       return; // It is outdated, and the next will tell.
     }
-    long least = MovePaths.find(c, contract, stakes).mapToLong(c::publishedRate).min().orElse(0);
     long limit = limit(c, contract);
-    if (least > limit && !MovePaths.hasUntried(c, contract, limit, stakes)) {
+    long least = MovePaths.price(c, contract, limit, stakes).orElse(0L);
+    if (least > limit) {
       askOwner(c, contract, least);
     }
   }
@@ -253,9 +254,7 @@ final class HubPrices {
   private static long cheapestOther(ContractContext c, ContractState contract) {
     return !ContractMoves.mayLeave(c, contract)
         ? Long.MAX_VALUE
-        : MovePaths.find(c, contract, contract.funding.stakes())
-            .mapToLong(hubs -> c.publishedRate(hubs))
-            .min()
+        : MovePaths.price(c, contract, limit(c, contract), contract.funding.stakes())
             .orElse(Long.MAX_VALUE);
   }
 }

@@ -22,13 +22,8 @@ final class MovePaths {
   /**
    * In order of preference, each found only when it is needed. A resize stays on its path if it
    * can, and so does a move off a lease that is dearer to renew than to replace. A re-route leaves
-   * all its hubs, or else at least one.
+   * all its hubs, or else at least one. A new path has none of the barred hubs.
    */
-  static Stream<List<Integer>> find(ContractContext c, ContractState contract, Amounts stakes) {
-    return find(c, contract, stakes, Long.MAX_VALUE, _ -> false);
-  }
-
-  /** The same within a price, and a new path has none of the barred hubs. */
   private static Stream<List<Integer>> find(
       ContractContext c, ContractState contract, Amounts stakes, long limit, IntPredicate barred) {
     LeaseFacts backing =
@@ -65,8 +60,24 @@ final class MovePaths {
   static List<Integer> best(ContractContext c, ContractState contract, long limit, Amounts stakes) {
     return answering(c, contract, limit, stakes)
         .or(() -> find(c, contract, stakes, limit, _ -> false).findFirst())
-        .or(() -> find(c, contract, stakes).findFirst())
+        .or(() -> find(c, contract, stakes, Long.MAX_VALUE, _ -> false).findFirst())
         .orElseGet(() -> lastResort(c, contract, stakes));
+  }
+
+  /**
+   * The price of a path within the limit, or else the lowest. A search with no limit would not do
+   * for both, since it prefers a dear path to one that has doubts.
+   */
+  static Optional<Long> price(
+      ContractContext c, ContractState contract, long limit, Amounts stakes) {
+    return find(c, contract, stakes, limit, _ -> false)
+        .findFirst()
+        .map(c::publishedRate)
+        .or(
+            () ->
+                find(c, contract, stakes, Long.MAX_VALUE, _ -> false)
+                    .map(c::publishedRate)
+                    .min(Long::compare));
   }
 
   /** The best path within a price on which no hub is known to be silent. */
