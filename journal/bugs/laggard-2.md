@@ -1,13 +1,17 @@
-# laggard-2: an end that is back a window before a deadline does not hand off a live lease
+# laggard-2: an end that was back a window before a deadline did not hand off a live lease
 
-**Open.** No fix has been tried. 0.9.0 does the same.
-
-**Found by** a model, on real processes, while it traced a missed deadline in the outside check.
+**Found by** a model, on real processes, while it traced a missed deadline in the outside check. 0.9.0 does the same.
 
 **How it showed.** The hubs were dead and both ends paused. Leases whose deadlines came within a window of the ends' return were not handed off. Past its deadline a lease needs a closed channel. No money was lost.
 
-**Cause.** A waking end with a mandate first waits a window to hear whether its hubs extended the lease, and that wait is not capped by the deadline that it knows.
+**Cause.** A waking end with a mandate first waits a window to hear whether its hubs extended the lease, and that wait was not capped by the deadline that it knows.
 
-**Why it is not a plain fix.** That deadline is usually out of date. With a cap, an end that wakes beside a slow hub would hand off leases that have been extended, for nothing.
+**Fix.** Half a window before that deadline the end pings its hub. If the hub is silent, the end hands off a third of a window before the deadline, as it does for a spare lease. It first runs for a third of a window, and waits as much longer as its mail has.
 
-**Test.** `LateWakingTest.andWithOne`, which is expected to fail.
+**What lost.** [A plain cap](../alternatives/last-call-for-every-mandate.patch) handed off an extended lease of healthy hubs in all seven cases in which the news of it came late. A hub that answers needs no help, since it hands off by itself.
+
+**Cost.** An extended lease is handed off for nothing if its end wakes in the minute before the old deadline, and its hub is silent then. That costs a fee, and the contract goes on. A missed deadline closes the channel, with all its leases.
+
+**What is left.** An end that is back for under a third of a window, which is 20 s, still misses the deadline. So does one whose hub answers and does not hand off.
+
+**Test.** `LateWakingTest`. On real processes, with a window of 20 blocks, leases with 8 blocks or more left were handed off in time, and those with 6 or fewer were not. Before the fix, those with 20 were missed.

@@ -96,10 +96,23 @@ final class LeaseExit {
     return last;
   }
 
-  /** An end waits for a spare lease's close only while it can still leave with its channel open. */
+  /**
+   * An end waits for a spare lease's close only while it can still leave with its channel open. The
+   * same goes for news of an extension, if its hub is silent. One that runs hands off by itself.
+   */
   private static long endsLastCall(LeaseContext c, LeaseState lease, LeaseVersion.Active term) {
-    return c.height() < term.deadline() && SpareLeases.isWaitedOut(c, lease)
-        ? term.deadline() - c.margins.window() / 3
+    long last = term.deadline() - c.margins.window() / 3;
+    long asks = last - c.margins.pingWait();
+    if (c.height() >= term.deadline()) {
+      return Long.MAX_VALUE;
+    } else if (SpareLeases.isWaitedOut(c, lease)) {
+      return last;
+    } else if (c.height() < asks) {
+      lease.wakeBy(asks);
+      return Long.MAX_VALUE;
+    }
+    return EndMandates.mayHaveBeenExtended(lease, term) && isSilent(c, lease, lease.hops()[0], asks)
+        ? Math.max(last, c.resumedAt() + c.margins.shortestRun()) + c.mailWaited()
         : Long.MAX_VALUE;
   }
 

@@ -53,6 +53,7 @@
  * first runs for an hour before it closes a channel over a missed deadline or an overdue payout.
  * Time spent on its backlog does not count. After a shorter absence it runs for two windows past a
  * deadline, and one for a payout. These times add up across restarts and pauses, from runs of at
- * least a third of a window.
+ * least a third of a window. If the deadline that it knows is still ahead and its hub is silent, it
+ * hands off a third of a window before that deadline, or as soon as it has run for so long.
  */
 package org.keelrow.protocol.party.lease;
