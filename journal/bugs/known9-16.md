@@ -8,6 +8,15 @@
 
 **Left open.** If that word is lost too, the approver still takes the payment for its settlement. The gain is the same. A full fix needs the ledger to say how a pot was paid. `AskOutcomesTest.norIsItIfTheAskersWordOfThatIsLost` is expected to fail.
 
+**What was tried for that.** Both rules below pass that test, and give another wrong answer.
+
+| the approver takes the payment for a collection if the contract has matured, and | it then says that the settlement failed when |
+|---|---|
+| The ask has expired | Its release landed in time, and it was off until after the maturity (`alsoIfItsReleaseLandedWhileItWasOff`). |
+| [The ask expired while it was running](../alternatives/collected-after-expiry.patch) | The asker is told `DONE` (`theApproverIsToldDoneIfTheAskerIs`). |
+
+The last case differs from the open one only in whether the approver's grant arrives, which the approver cannot see. So no rule at the approver alone can be right in both.
+
 **Test.** `AskOutcomesTest.aSettlementThatHasExpiredIsNotDoneByACollectionAtTheSameSplit`. It was not tried on real processes.
 
 **Cost.** None.

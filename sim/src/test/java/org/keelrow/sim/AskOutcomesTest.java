@@ -70,16 +70,60 @@ class AskOutcomesTest {
     assertFalse(outcomeOfAnExpiredSettlement() instanceof Reply.Done);
   }
 
-  private @Nullable Reply outcomeOfAnExpiredSettlement() {
+  /** Only the grant arrives this time, so the approver sees the same as in the last test. */
+  @Test
+  void theApproverIsToldDoneIfTheAskerIs() {
+    Hash contract = openAndFreeze();
+    world.wires.gates.add(
+        letter ->
+            !(letter.message() instanceof LeaseMessage.Releasing
+                || (letter.from() == ALICE && letter.message() instanceof ContractMessage.Deny)));
+    Clients.Request settle = scene.clients.ask(ALICE, new Command.Settle(contract, 0L));
+    long ask = approveTheLatest();
+    scene.done(settle);
+    world.run(WINDOW);
+
+    assertThat(outcome(contract, ask)).isInstanceOf(Reply.Done.class);
+  }
+
+  @Test
+  void alsoIfItsReleaseLandedWhileItWasOff() {
+    Hash contract = openAndFreeze();
+    Clients.Request settle = scene.clients.ask(ALICE, new Command.Settle(contract, 0L));
+    world.wires.gates.add(
+        letter -> {
+          boolean releases = letter.message() instanceof LeaseMessage.Releasing;
+          if (releases && letter.from() == BOB) {
+            world.clock.after(1, () -> world.host(BOB).kill());
+          }
+          return !releases || letter.from() == BOB;
+        });
+    long ask = approveTheLatest();
+    scene.done(settle);
+    assertThat(scene.view(ALICE, contract).reason()).isEqualTo(ContractView.BY_AGREEMENT);
+    assertThat(world.height()).isLessThan(LEASE);
+    world.run(LEASE + WINDOW - world.height());
+    world.host(BOB).start();
+    world.run(WINDOW);
+
+    assertThat(outcome(contract, ask)).isInstanceOf(Reply.Done.class);
+  }
+
+  private Hash openAndFreeze() {
     Clients.Request open = scene.askToOpen(LEASE);
     approveTheLatest();
     Hash contract = scene.done(open).contract();
+    scene.done(scene.clients.ask(ALICE, new Command.Freeze(contract)));
+    world.run(LEASE / 4 + 2);
+    return contract;
+  }
+
+  private @Nullable Reply outcomeOfAnExpiredSettlement() {
+    Hash contract = openAndFreeze();
     world.wires.gates.add(
         letter ->
             !(letter.message() instanceof ContractMessage.Grant
                 || letter.message() instanceof LeaseMessage.Releasing));
-    scene.done(scene.clients.ask(ALICE, new Command.Freeze(contract)));
-    world.run(LEASE / 4 + 2);
     Clients.Request settle = scene.clients.ask(ALICE, new Command.Settle(contract, 0L));
     long ask = approveTheLatest();
     world.runUntil(2 * LEASE, () -> scene.view(BOB, contract).phase() == ContractView.Phase.ENDED);

@@ -97,14 +97,21 @@ class OldMailTest {
   }
 
   @Test
+  void aFewOpensThroughASlowHubAreDone() {
+    assertEquals(2, openedOf(2, 300));
+  }
+
+  @Test
+  void soIsABurstThroughAHubThatKeepsUp() {
+    assertEquals(150, openedOf(150, 0));
+  }
+
+  @Test
   @ExpectedToFail(
-      value = "known9-28: opens through an overloaded hub are refused after three minutes",
+      value = "known9-28: a burst of opens that a hub cannot arm in time expires",
       withExceptions = AssertionFailedError.class)
   void aBurstOfOpensThroughASlowHubIsDoneInTheEnd() {
-    world.host(HUB).workTicks = 300;
-    List<Clients.Request> opens = Stream.generate(() -> scene.askToOpen(LEASE)).limit(150).toList();
-    world.runUntil(100 * WINDOW, () -> opens.stream().allMatch(Clients.Request::hasEnded));
-    assertEquals(opens.size(), opens.stream().filter(Clients.Request::isDone).count());
+    assertEquals(150, openedOf(150, 300));
   }
 
   @Test
@@ -143,6 +150,14 @@ class OldMailTest {
     int channel = scene.channel(HUB, BOB).id();
     assertEquals(
         away, world.runUntil(6 * WINDOW, () -> world.host(HUB).withdrawnAlone(channel) > 0));
+  }
+
+  private long openedOf(int count, int hubsWorkTicks) {
+    world.host(HUB).workTicks = hubsWorkTicks;
+    List<Clients.Request> opens =
+        Stream.generate(() -> scene.askToOpen(LEASE)).limit(count).toList();
+    world.runUntil(100 * WINDOW, () -> opens.stream().allMatch(Clients.Request::hasEnded));
+    return opens.stream().filter(Clients.Request::isDone).count();
   }
 
   private boolean isClaimed(Hash contract) {
