@@ -29,6 +29,7 @@ is a measurement, investigation or review, which decides no design.
 - [closing-checks-of-0.9.0](closing-checks-of-0.9.0.md): Known bugs' scripts, 200,000 new seeds and the mutations. **Record.**
 - [late-peers](late-peers.md): Sending less to a peer that is behind with its mail. **Current.**
 - [late-repayments](late-repayments.md): Late repayments get most of a node's time, and old requests come back later. **Partly replaced** by [lanes-in-an-exit](lanes-in-an-exit.md).
+- [full-size-runs-of-0.10.0](full-size-runs-of-0.10.0.md): The large scenarios and the exit on 115 machines, on the release's code. **Record.**
 - [large-scenarios-for-0.9.0](large-scenarios-for-0.9.0.md): The largest scenarios, each on eight cores. **Record.**
 - [compilers-on-one-core](compilers-on-one-core.md): Compilers on one core. **Current.**
 - [torn-renewals](torn-renewals.md): The interest on a renewal that never came back. **Current.**

@@ -36,7 +36,7 @@
 | The worst `CollectPot` of a portfolio reads about 250 curves of 340 months, and is free when it is refused. | By reading |
 | A renewal that a party which is behind has not yet signed still fails at the usual height. | By reading |
 | A value that is posted within a block of the upgrade from edition 1 can lose its unit, as an earlier one does. | Seen |
-| In `margin-day.toml` on eight cores, calls of two minutes are met with little to spare. No curve follows its second jump, so it does not test whether those calls are met in time. | [Measured](steps-before-marks.md) |
+| In `margin-day.toml` on eight cores, calls of two minutes are met with little to spare, or [not all](bugs/gauger-1.md). No curve follows its second jump, so it does not test whether those calls are met in time. | [Measured](steps-before-marks.md) |
 | In `torn-exit.toml` a few armed leases took a whole window. | Seen once |
 | On starved cores `weekend.toml` closes no channel, but still hands off its leases. It and `naps.toml` refuse updates after their faults. | [Seen](bounded-patience.md) |
 | A crowd of opens gets in before a hub can object, and opens that wait for a hub's credit are refused only after three minutes. A counterparty that stalls, with a flood at the hub, can hold a node to one open a window there. | In the simulator, and by reading |
@@ -78,7 +78,7 @@
 | A node that needs over a window for an exit still makes itself more work. Closes and renewals through a slow hub need two or three times their mail, and margin steps probably do too. | [In the simulator](no-wait-makes-work.md) |
 | After a verdict that is six hours late, a removal that is lost twice at a neighbour that stays late gets no third try before their channel is claimed. | By reading |
 | The console's check for a twin skips contracts' payments and portfolio trades. A treasury may take `Łódź` and `Lodz` for different references. | By reading |
-| A lease that is too dear to renew is still given another path by a search with no price limit, so [squeezer-3](bugs/squeezer-3.md) may remain there. That search prunes less than it did, and the exit was not timed again. | By reading |
+| A hub that answers pings and does not hand off can still make an end that wakes in the last minute miss a deadline. | [By reading](bugs/laggard-2.md) |
 | Protective commands count in the share of all tokens, so one token with a large book may crowd out others' ordinary commands. | By reading |
 | While the ledger makes no blocks, `keeper_change` stays, and its words blame the keepers. | Seen |
 | A standby closes a keeper's connection after a reply that took over 10 s. A start refuses a full copy once its keepers agree, even if it lacks a recovery's mark. The copy over an old disk has not run on real processes since [gadfly-2](bugs/gadfly-2.md)'s fix. | By reading |
@@ -90,7 +90,8 @@
 | A drill's audit once found a missed deadline (dark-1). It has no excuse for a path on which nobody ran, and is probably wrong there. The run's record is lost. | By reading |
 | A second margin step out of an unjudged pot waits for the pot's verdict, which is most of a drill's call (pots-1). With 51 pots it took 7 blocks. The 70 s of one drill did not repeat. | Seen |
 | A hub that is only paused counts as dead after eight blocks, so a burst of closes may reach it unpaced. A stuck try holds a contract's place at a hub against its next one. | By reading |
-| Several tests on networks open contracts for March 2027, and may fail from then on. | By reading |
+| On eight cores `month-end-in-pots.toml` paid its pots in 36 blocks, against 23 in 0.9.0, on a machine that was mostly idle then. | [One run of each](full-size-runs-of-0.10.0.md), not traced |
+| Several tests on networks open contracts for March 2027. No open is compared with today's date, so they should go on passing. The tests of files pass 500 days later. | By reading |
 
 ## Checks that are not built or run
 

@@ -65,8 +65,9 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [known9-11](known9-11.md): `portfolio open` stated twice the move that can bring a call.
 - [known9-16](known9-16.md): An approver was told `DONE` for a settlement that had expired.
 - [known9-18](known9-18.md): A slow switchover reported failure, and `status` misread its census.
+- [known9-28](known9-28.md): A burst of opens through an overloaded hub fails.
 - [laggard-1](laggard-1.md): A restart of the other end let a burst of settlements past the hubs' credit.
-- [laggard-2](laggard-2.md): An end that is back a window before a deadline does not hand off a live lease.
+- [laggard-2](laggard-2.md): An end that was back a window before a deadline did not hand off a live lease.
 - [laggard-3](laggard-3.md): A dead hub behind a live one held up the steps that left it.
 - [late-excuse](late-excuse.md): A neighbour that said it was late put off a hub's collection.
 - [logbook-1](logbook-1.md): A revoked approver's word still made a token.
@@ -147,6 +148,8 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [steward-5](steward-5.md): A restore onto a nearly full disk stopped the copy that worked, and both stayed down.
 - [steward-6](steward-6.md): After a full disk, `join` said to run it again, and then refused for good.
 - [steward-7](steward-7.md): After a restore and a `recover`, the replaced copy came back with its old keepers, and both copies paid.
+- [teller-21](teller-21.md): An older file brought back a trade that was amended and then cancelled.
+- [teller-22](teller-22.md): A hub that answered but could not save held up settlements on other paths.
 - [warden-1](warden-1.md): 0.8.0 served on a folder of 0.9.0, and the node's contracts were then destroyed.
 - [warden-2](warden-2.md): A node that was restored beside another kept its old API port, and one of the two stayed down.
 - [warden-3](warden-3.md): `replan` took a standby with a full disk for the serving copy.

@@ -14,4 +14,4 @@
 
 **What is left.** An end that is back for under a third of a window, which is 20 s, still misses the deadline. So does one whose hub answers and does not hand off.
 
-**Test.** `LateWakingTest`. On real processes, with a window of 20 blocks, leases with 8 blocks or more left were handed off in time, and those with 6 or fewer were not. Before the fix, those with 20 were missed.
+**Test.** `LateWakingTest`, which expects a quarter of a window to fail. On real processes, with a window of 20 blocks, leases with 8 blocks or more left were handed off in time, and those with 6 or fewer were not. Before the fix, those with 20 were missed.

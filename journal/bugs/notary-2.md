@@ -1,6 +1,6 @@
 # notary-2: a hub that had lost its keepers had settlements refused on healthy paths too
 
-**Found by** two models at once, on real processes. It was never released. The second named it teller-2.
+**Found by** two models at once, on real processes. It was never released. The second named it teller-22.
 
 **How it showed.** A hub ran, but could not reach its keepers. A desk settled 100 forwards through it, and 20 with the same counterparty through another hub. After three minutes 60 of the first and all 20 were refused.
 

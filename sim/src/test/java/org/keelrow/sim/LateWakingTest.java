@@ -11,12 +11,14 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.protocol.chain.Params;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.doc.LeaseVersion;
 import org.keelrow.protocol.doc.SignedLease;
 import org.keelrow.protocol.message.LeaseMessage;
+import org.opentest4j.AssertionFailedError;
 
 /** A lease's ends come back shortly before the last deadline that they know. */
 class LateWakingTest {
@@ -55,6 +57,15 @@ class LateWakingTest {
   void andWithHalfOfOne() {
     PATH.forEach(hub -> world.host(hub).kill());
     assertTrue(isHandedOffInTime(WINDOW / 2));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "laggard-2: a waking end first runs for a third of a window",
+      withExceptions = AssertionFailedError.class)
+  void andWithAQuarter() {
+    PATH.forEach(hub -> world.host(hub).kill());
+    assertTrue(isHandedOffInTime(WINDOW / 4));
   }
 
   @ParameterizedTest
