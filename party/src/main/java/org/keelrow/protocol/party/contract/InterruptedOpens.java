@@ -39,9 +39,11 @@ final class InterruptedOpens {
         .equals(lease.decline());
   }
 
+  /** An end that is back before pings miss it has lost an ask, and so has only seemed late. */
   private static boolean oneWasAway(ContractContext c, LeaseFacts lease) {
     long drafted = draftedAt(c, lease);
     return c.startedAt() > drafted
+        || c.credit.isRecovering(lease.terms().parties().getLast())
         || others(lease).stream().anyMatch(party -> c.credit.wasSilentAfter(party, drafted));
   }
 
