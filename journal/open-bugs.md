@@ -55,7 +55,7 @@
 | A portfolio whose own index is no longer posted stays open for trades while its publisher seals others. | By reading |
 | A statement has no place for a doubt, so its rows go by a wrong ledger clock until that is put right. | By reading |
 | `risk_feed.py` is not refreshed when a frozen strip's month matures, which has no event. | By reading |
-| A mark's age ignores a machine's suspend, so it may act twice. A revoked token's waiting blotter rows still open. | By reading |
+| A mark's age ignores a machine's suspend, so it may act twice. | By reading |
 | Moving a standby's `operator.token` away for a moment may revoke the live token at its takeover. A failed sync is reported as `disk_full`. | By reading |
 | A flood of notices might push honest first senders out of `Seconders`. | By reading |
 | `keeper replace` for a new address retires the keeper, and a standby's old list may undo `keeper use` at a switchover. | By reading |
@@ -65,7 +65,7 @@
 | A node's folder that is deleted whole is named by `status --all`, and does not fail it. | Seen |
 | In the console, a duplicate reference is refused only when the other end approves. | Seen |
 | In one run of the full market on one machine, opens, marks and the book were slower in 0.9.0 than in 0.8.0. | [Measured once](cost-of-0.9.0.md) |
-| A copy that is started by hand on an empty `data`, without `restore`, leaves no mark on the ledger, and a hung copy of 0.9.0 obeys none. A restore that overtakes another's mark on its way may report `superseded`. | By reading |
+| A copy that is started by hand on an empty `data`, without `restore`, leaves no mark on the ledger. A restore that overtakes another's mark on its way may report `superseded`. | By reading |
 | A restored copy that is held back may wait until it is restarted, if the old copy restarts and dies before it is heard. A node whose volume is emptied under it may write files there that make `restore` refuse. | By reading |
 | An old backup that lacks the key of the party that bears a recovery's mark may not see that mark. A wrong clock on a restoring machine may defeat the fix of [steward-2](bugs/steward-2.md). | By reading |
 | A running node that has lost a key for good cannot be backed up, even after its name has left `parties.txt`. | Seen once |
@@ -77,7 +77,7 @@
 | After a power cut, one-core nodes of the full market served again after 21 to 53 s, against 20 to 31 s in 0.9.0's run on other machines. | [Seen in two runs](exit-on-small-machines.md#where-the-time-goes). [On one machine](node-restarts.md) the releases took as long. |
 | A node that needs over a window for an exit still makes itself more work. Closes and renewals through a slow hub need two or three times their mail, and margin steps probably do too. | [In the simulator](no-wait-makes-work.md) |
 | After a verdict that is six hours late, a removal that is lost twice at a neighbour that stays late gets no third try before their channel is claimed. | By reading |
-| The console's check for a twin skips contracts' payments and portfolio trades. A treasury may take `Łódź` and `Lodz` for different references. | By reading |
+| The console's check for a twin skips contracts' payments and portfolio trades. | By reading |
 | A hub that answers pings and does not hand off can still make an end that wakes in the last minute miss a deadline. | [By reading](bugs/laggard-2.md) |
 | Protective commands count in the share of all tokens, so one token with a large book may crowd out others' ordinary commands. | By reading |
 | While the ledger makes no blocks, `keeper_change` stays, and its words blame the keepers. | Seen |

@@ -50,6 +50,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [delta-4](delta-4.md): A standby whose disk ended no sync said that it was ready.
 - [doubter-1](doubter-1.md): A yes to recover undid a later recovery that it had not shown.
 - [doubter-2](doubter-2.md): A hung copy that a restore replaced refills blank keepers.
+- [fitter-1](fitter-1.md): In the middle of an upgrade, a hung copy of 0.9.0 can pay again after a restore.
 - [flake-2](flake-2.md): A test expected a proposal to be saved within two seconds.
 - [flake-3](flake-3.md): A test listed a file that RocksDB was deleting.
 - [flake-4](flake-4.md): A test read a keeper's address while it had none.
@@ -150,6 +151,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [steward-7](steward-7.md): After a restore and a `recover`, the replaced copy came back with its old keepers, and both copies paid.
 - [teller-21](teller-21.md): An older file brought back a trade that was amended and then cancelled.
 - [teller-22](teller-22.md): A hub that answered but could not save held up settlements on other paths.
+- [upgrade-3](upgrade-3.md): An open failed if its second end restarted for 10 to 12 s.
 - [warden-1](warden-1.md): 0.8.0 served on a folder of 0.9.0, and the node's contracts were then destroyed.
 - [warden-2](warden-2.md): A node that was restored beside another kept its old API port, and one of the two stayed down.
 - [warden-3](warden-3.md): `replan` took a standby with a full disk for the serving copy.
