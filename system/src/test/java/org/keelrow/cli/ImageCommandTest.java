@@ -44,6 +44,7 @@ class ImageCommandTest extends OnAMachineTestBase {
             .start();
     try {
       await("its health", () -> answer(port, "/health") == 200);
+      assertThat(answer(port, "/ready")).as("while its start is held back").isEqualTo(503);
       // As 'up --begin' does in the container, whose environment trusts the group.
       for (Home home : new Beginning(site).homesOf(Beginning.roles(false))) {
         await(home.name(), () -> Beginning.tell(home.config()));

@@ -138,8 +138,11 @@ class RecoverTest extends OnOneNodeTestBase {
 
     bringBack(all);
 
-    // The yes ends, and the node goes by its own note that it had stopped in good order.
+    // The node then goes by its own note that it had stopped in good order.
     awaitWholeWith(confirmed);
+    assertThat(node().log())
+        .content()
+        .contains("recover no longer holds, as the keepers that it declared lost are back");
   }
 
   @Test
