@@ -250,6 +250,12 @@ class SchedulesTest {
     assertThatCode(Schedule.of(seed, null)::run).doesNotThrowAnyException();
   }
 
+  /** It is withdrawn before it has a lease, and the node begins another later. */
+  @Test
+  void aMoveThatTheNodeBeganDoesNotComeBackUnderItsId() {
+    assertThatCode(Schedule.of(810038433, null)::run).doesNotThrowAnyException();
+  }
+
   /** A seed takes another course under each edition. */
   private static void passes(long seed) {
     assertThatCode(Schedule.of(seed, null).withoutPortfolios()::run).doesNotThrowAnyException();

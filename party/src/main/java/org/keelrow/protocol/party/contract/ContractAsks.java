@@ -245,6 +245,9 @@ final class ContractAsks {
     if (ask.step().by() != contract.side) {
       // The ask can outlast its approval, and trust would approve a repeat of it.
       AskBases.shown(c, contract, ask.step().id());
+    } else if (contract.isOpened() && ContractMoves.isUnprompted(ask.step())) {
+      // The node's next move would otherwise have the same id, unless this one had a lease.
+      contract.funding.skipALease();
     }
     Reply.Failed withdrawn = new Reply.Failed(Refusal.REJECTED, reason);
     if (ask.step().by() == contract.side

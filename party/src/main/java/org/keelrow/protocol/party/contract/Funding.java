@@ -37,9 +37,14 @@ final class Funding extends Stored.Part {
     return leases.contains(lease);
   }
 
-  /** How many leases the first end has drafted, which is the next one's nonce. */
+  /** How many leases the first end has drafted or skipped, which is the next one's nonce. */
   long leasesMade() {
     return leasesMade;
+  }
+
+  void skipALease() {
+    leasesMade++;
+    changed();
   }
 
   long payout() {
