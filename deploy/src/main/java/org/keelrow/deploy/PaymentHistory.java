@@ -4,8 +4,11 @@ import java.text.Normalizer;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.keelrow.protocol.chain.IssuerOrder;
 import org.keelrow.protocol.chain.Item;
@@ -15,6 +18,12 @@ import org.keelrow.protocol.rules.Labels;
 final class PaymentHistory {
   private static final Pattern SPACES_AND_MARKS = Pattern.compile("[\\p{Z}\\p{Cc}\\p{Cf}\\p{M}]");
   private static final Pattern DASHES = Pattern.compile("[\\p{Pd}\\u2212]");
+
+  /** Unicode does not take a letter with a stroke apart, but its name tells the plain one. */
+  private static final Pattern LATIN_NAME =
+      Pattern.compile("LATIN \\w+ (?:LETTER|LIGATURE) ([A-Z]{1,2})(?: WITH .*)?");
+
+  private static final Map<Integer, String> SPELT_OUT = Map.of(0xD0, "D", 0xDE, "TH", 0x1E9E, "SS");
 
   private final long count;
   private final Map<Long, Item.Transfer> bySequence = new TreeMap<>();
@@ -81,6 +90,16 @@ final class PaymentHistory {
   private static String plain(String reference) {
     String apart = Normalizer.normalize(reference, Normalizer.Form.NFKD);
     String letters = SPACES_AND_MARKS.matcher(apart).replaceAll("");
-    return IssuerOrder.plain(DASHES.matcher(letters).replaceAll("-"));
+    return IssuerOrder.plain(DASHES.matcher(letters).replaceAll("-"))
+        .codePoints()
+        .mapToObj(PaymentHistory::asTyped)
+        .collect(Collectors.joining());
+  }
+
+  private static String asTyped(int capital) {
+    Matcher name = LATIN_NAME.matcher(Objects.toString(Character.getName(capital)));
+    return name.matches()
+        ? name.group(1)
+        : SPELT_OUT.getOrDefault(capital, Character.toString(capital));
   }
 }

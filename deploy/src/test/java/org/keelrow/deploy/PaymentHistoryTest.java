@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.protocol.chain.Item;
 import org.keelrow.protocol.chain.Tx;
@@ -85,6 +86,22 @@ class PaymentHistoryTest {
   void aDottedCapitalIsTheSameLetter() {
     assertThat(PaymentHistory.areAlike("\u0130zmir-17", "izmir-17")).isTrue();
     assertThat(PaymentHistory.areAlike("izmir-1-7", "izmir-17")).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Troms\u00f8,Tromso",
+    "\u0141\u00f3d\u017a,Lodz",
+    "\u0110\u00e0 N\u1eb5ng,Da Nang",
+    "\u00c6r\u00f8,aero",
+    "\u0152uvre,oeuvre",
+    "\u00deorl\u00e1ksh\u00f6fn,Thorlakshofn",
+    "Ey\u00f0i,Eydi",
+    "STRA\u1e9eE,Stra\u00dfe"
+  })
+  void soIsALetterWhoseAccentIsNoSeparateMark(String written, String typed) {
+    assertThat(PaymentHistory.areAlike(written + "-17", typed + "-17")).isTrue();
+    assertThat(PaymentHistory.areAlike(written + "-17", typed + "-18")).isFalse();
   }
 
   private static Item.Transfer payment(long sequence, String reference) {
