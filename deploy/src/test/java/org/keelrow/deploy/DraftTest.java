@@ -31,6 +31,53 @@ class DraftTest {
     assertThat(Files.readAttributes(volume, BasicFileAttributes.class).fileKey()).isEqualTo(before);
   }
 
+  /** Leaves a volume as a command does that is killed just before it moves the config. */
+  private Path cutShort() throws IOException {
+    Path volume = Files.createDirectories(machine.resolve("node"));
+    Draft draft = Draft.in(new Site(machine), "node");
+    write(draft);
+    draft.finish();
+    Files.move(draft.target().configFile(), draft.home().configFile());
+    return volume;
+  }
+
+  @Test
+  void aVolumeThatWasFilledInPartIsFilledAgain() throws IOException {
+    Path volume = cutShort();
+    Files.writeString(volume.resolve("data/earlier"), "");
+
+    try (Draft draft = Draft.in(new Site(machine), "node")) {
+      write(draft);
+      draft.finish();
+    }
+
+    assertThat(volume.toFile().list()).containsOnly("config.toml", "data");
+    assertThat(volume.resolve("data").toFile().list()).containsOnly("restored");
+  }
+
+  @Test
+  void aVolumeThatWasFilledInPartIsLeftAloneIfItHasAnotherFile() throws IOException {
+    Path keys = Files.writeString(cutShort().resolve("party.keys"), "the only copy");
+
+    assertThatThrownBy(() -> Draft.in(new Site(machine), "node"))
+        .hasMessageContaining("nothing was changed");
+    assertThat(keys).hasContent("the only copy");
+    assertThat(keys.resolveSibling("data/restored")).exists();
+  }
+
+  @Test
+  void aVolumeThatWasFinishedIsLeftAloneThoughItsDraftIsLeftAndItsConfigIsGone()
+      throws IOException {
+    Path volume = Files.createDirectories(machine.resolve("node"));
+    Draft draft = Draft.in(new Site(machine), "node");
+    write(draft);
+    Files.delete(draft.finish().configFile());
+
+    assertThatThrownBy(() -> Draft.in(new Site(machine), "node"))
+        .hasMessageContaining("nothing was changed");
+    assertThat(volume.resolve("data/restored")).exists();
+  }
+
   @Test
   void aFolderWithAnyFileIsLeftAlone() throws IOException {
     Path keys = Files.createDirectories(machine.resolve("node")).resolve("party.keys");
