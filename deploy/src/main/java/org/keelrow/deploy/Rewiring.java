@@ -278,6 +278,11 @@ public record Rewiring(Site site) {
   private List<Home> swapEverywhere(Endpoint old, Endpoint next) {
     Map<Home, ProcessConfig> edits = new LinkedHashMap<>();
     for (Home home : site.homes()) {
+      if (!home.isNode() && lists(List.of(next), old) && home.endpoint().equals(old)) {
+        throw new DeployException(
+            "Nothing was changed, since %s still listens at %s. Change its 'listen' and restart it. If it has moved to another machine, stop it here and take its folder away."
+                .formatted(home.name(), old.address()));
+      }
       ProcessConfig config = new LedgerSeats(site).listedInFull(home, old);
       List<Served> serves =
           config.serves().stream()
@@ -321,7 +326,8 @@ public record Rewiring(Site site) {
   private Optional<Home> setConfigAside(Endpoint old, Endpoint next) {
     Optional<Home> retired =
         site.homes().stream()
-            .filter(home -> !home.isNode() && isReplaced(home.endpoint(), old, next))
+            .filter(home -> !home.isNode() && lists(List.of(old), home.endpoint()))
+            .filter(home -> !lists(List.of(next), home.endpoint()))
             .findAny();
     retired.ifPresent(home -> move(home.configFile(), home.retiredFile()));
     return retired;

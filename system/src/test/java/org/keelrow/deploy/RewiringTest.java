@@ -1,6 +1,7 @@
 package org.keelrow.deploy;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,6 +13,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.keelrow.deploy.Blueprint.Server;
 import org.keelrow.net.Address;
 import org.keelrow.net.Endpoint;
@@ -99,6 +102,19 @@ class RewiringTest {
     Endpoint old = cards.getFirst();
     Endpoint moved = new Endpoint(Address.parse("127.0.0.2:7100"), old.fingerprint());
     assertThat(new Rewiring(site).retire(old, moved)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"keeper-0", "ledger-0"})
+  void aProcessThatStillListensAtItsOldAddressIsNotMoved(String name) {
+    Endpoint old = site.home(name).endpoint();
+    Endpoint moved = new Endpoint(Address.parse("127.0.0.1:7200"), old.fingerprint());
+    var before = site.homes().stream().map(Home::config).toList();
+
+    assertThatThrownBy(() -> new Rewiring(site).replace(old, moved))
+        .hasMessageContaining(name + " still listens at " + old.address());
+    assertThat(new Rewiring(site).retire(old, moved)).isEmpty();
+    assertThat(site.homes()).map(Home::config).isEqualTo(before);
   }
 
   private void listenOnEveryAddress() throws IOException {
