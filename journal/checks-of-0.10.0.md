@@ -19,7 +19,10 @@ Models did all of this. Each reader had not written what it read.
 | Reserved places and the search for paths | squeezer-1 and 3. Its load never made a node refuse marks. |
 | The keepers' budgets, notices, reports' memory and a replica's seats | sleuth-1. A roll from 0.9.0 under faults failed none of 4,741 payments, though only five of 80 balances were checked. |
 | Credit for settlements, and bounds on waits | laggard-1 to 3. It ran no cheats or mixed releases. |
-| The fixes of those finds | closer-1, whose own fix has had no tester. Through healthy hubs, 300 settlements took 4 to 5 s. |
+| The fixes of those finds | closer-1. Through healthy hubs, 300 settlements took 4 to 5 s. |
+| The fix of closer-1, and then clients, files and reports | teller-21 to 24. Settlements went through paused, slow, restarted and replaced hubs, and beside 0.9.0. Under a flood of marks, 1,200 calls were paid. Over 57 days, 980 reads of reports matched its own model. It only read the console and the clients' libraries. |
+| The core, against every promise | notary-2 |
+| The roll from 0.9.0, and operators' commands that are killed | fitter-1 to 3. A standby's full copy over an old disk held in four cases. |
 
 The fixes of margin steps, readiness, prober-1 to 3, retrier-1 to 4 and doubter-1 were only read, and most of the console's not at all. The fixes of caller-21 to 24, squeezer-1 and 3, sleuth-1 and laggard-1 hold under their finders' scripts, and another tester read most of them. That of square-1 ran only in the simulator.
 
@@ -48,8 +51,31 @@ It ran at 2f7db940, before the fixes at the limits, on three cores. A model port
 | `notice` 10104, with portfolios | 6,444, 25 | It failed `sleep` as on 0.9.0, `results` through a dead connection of its own, and `one-outcome`. |
 | The cheat's act 10107 | 26 stale claims | It held. |
 
-**One rule of the port is looser.** `one-outcome` now lets the repeat of an approval lack the code of the request that it started, since the reference promises that code only in the first result.
-Of two models that read it, one agreed. The other takes the reference to promise the code in every result, so the rule or the product is still owed a fix. `thaw` and `sleep-rough` were not run.
+The port loosened `one-outcome` after that failure, and a second reader refused the change. [The product was fixed](bugs/auditor-1.md), and the rule is strict again.
+
+## The closing runs of the outside check
+
+Another model ran these on four cores, all with portfolios. It added rules for flawed repeats, stale views of the ledger, the loss of the ledger's majority, and updates that need no hub. Each caught a planted error.
+Accounts, conservation, principal and interest held to the cent in every run.
+
+| shape and seed | build | requests, faults | result |
+|---|---|---|---|
+| `thaw` 10500 | 8dcfe514 | 5,539, 34 | It passed. |
+| `sleep-rough` 10501 | 8dcfe514 | 5,754, 38 | It failed the new rule for flawed repeats, which took an update with no contract for a mark's repeat. That rule now skips this case. |
+| `standby-cut` 10502, with floods and the cheat | 295efb28 | 89,951, 18 | It passed, with 26 stale claims answered. |
+| `cut` 10503, with the known bugs' faults | f17d2d9a | 7,294, 11 | It failed only on [limit-8](bugs/limit-8.md) and [read-12](bugs/read-12.md). |
+| `shards` 10504, with operators' procedures | f17d2d9a | 12,970, 14 | **It failed `deadline`** for 2 leases of 395, by [the system's fault](bugs/laggard-2.md). |
+| `flap` 10505 | f17d2d9a | 3,815, 145 | **It failed `fresh-read`** on one contract. A mark was `DONE` once its maker's own freeze had put it on the ledger, and the other end showed the version before it for 2 s after a takeover. The manual of 0.9.0 already says that `DONE` speaks only for one's own party. The rule is unchanged. |
+
+No rule checks the fee reserve, lying hubs or keepers, reserved places, the refusal after three minutes, or deals that are weighed at the worse price. No run drew a damaged file.
+
+## The roll from 0.9.0
+
+A model rolled five machines from 4858f354 to 8dcfe514, back, and forward again under load, and then finalised. It ran once. There were standbys, six portfolios with 201 margin payments, a freeze and a hand-off before each
+stop, and an absent member against whom ten stale claims were made.
+
+All nine parties' money was right to the cent, with interest taken from their events. Of 9,017 requests, 27 trades failed with `STALE`, and the slowest took 22 s. The examples, the Python client and the command line of 0.9.0
+worked under edition 6. Twelve stops were timed for margin steps, but nothing shows that one was half signed.
 
 ## Changed tests
 
@@ -90,7 +116,7 @@ The testers of the fixes at the limits read the tests that those changed, and fo
 | `LatePeersTest`, later | Its lines for closes begin with four places, and get five waves to grow in place of three. |
 | The ports of chaser-17's and warden-2's scripts | As strict. They only add `up --begin`. |
 
-Nobody has read the changes to the portfolio's tests for margin-1 and margin-5, or these:
+A later tester read the changes to the portfolio's tests for margin-1 and margin-5, the fix of [flake-4](bugs/flake-4.md), and these. All were as strict, but `TwoCopiesTest` no longer deletes a standby's token in one case.
 
 - The kept machines' tests read a mark from JSON, and expect new words about absent members.
 - `SecondApprovalOnNetworkTest` waits for a payment and then requires no proposal, where it did the reverse.

@@ -58,7 +58,7 @@
 | A mark's age ignores a machine's suspend, so it may act twice. | By reading |
 | Moving a standby's `operator.token` away for a moment may revoke the live token at its takeover. A failed sync is reported as `disk_full`. | By reading |
 | A flood of notices might push honest first senders out of `Seconders`. | By reading |
-| `keeper replace` for a new address retires the keeper, and a standby's old list may undo `keeper use` at a switchover. | By reading |
+| A standby's old list may undo `keeper use` at a switchover. | By reading |
 | `contract withdraw` by reference may say "Withdrawn" of a dropped earlier open while a later one stands. An approved request whose asker has lost its role is audited every second. | By reading |
 | A crash between a recovery's refill and its first entry may leave no mark on the ledger. `recover` can say "That loses no save" before the node has asked the ledger. | By reading; seen |
 | A replaced copy that is cut off from the ledger still answers queries after a recovery. A recovered node waits if none of its first 16 parties can pay the fee. | By reading |
@@ -81,7 +81,7 @@
 | A hub that answers pings and does not hand off can still make an end that wakes in the last minute miss a deadline. | [By reading](bugs/laggard-2.md) |
 | Protective commands count in the share of all tokens, so one token with a large book may crowd out others' ordinary commands. | By reading |
 | While the ledger makes no blocks, `keeper_change` stays, and its words blame the keepers. | Seen |
-| A standby closes a keeper's connection after a reply that took over 10 s. A start refuses a full copy once its keepers agree, even if it lacks a recovery's mark. The copy over an old disk has not run on real processes since [gadfly-2](bugs/gadfly-2.md)'s fix. | By reading |
+| A standby closes a keeper's connection after a reply that took over 10 s. A start refuses a full copy once its keepers agree, even if it lacks a recovery's mark. | By reading |
 | An emptied founder with a stale config may give a replaced replica its seat back, after the runbook's copy of `data`. | By reading |
 | An end that asks for something after a restart may book a step on a later day than its proposer. | By reading |
 | A command that a takeover cancels exits with 4, and may ask "is it http?". `contract withdraw` ignores `--ask` if it finds no contract. | Seen; by reading |
@@ -89,6 +89,8 @@
 | A settlement and a move of one contract send each other to the back of the queue for credit. On a fast clock, an end that is behind with its own work can miss a mandated lease's deadline. | By reading |
 | A drill's audit once found a missed deadline (dark-1). It has no excuse for a path on which nobody ran, and is probably wrong there. The run's record is lost. | By reading |
 | A second margin step out of an unjudged pot waits for the pot's verdict, which is most of a drill's call (pots-1). With 51 pots it took 7 blocks. The 70 s of one drill did not repeat. | Seen |
+| A refusal that a party saves for a request's bad `wait_ms` does not look for a mark under that id, so a good twin that leaves at the same moment might happen and be told `FAILED`. | By reading. It did not show in 8,219 pairs. |
+| A hub that answers asks and withholds closes on many paths may still keep most of an end's places. | [By reading](bugs/notary-2.md) |
 | A hub that is only paused counts as dead after eight blocks, so a burst of closes may reach it unpaced. A stuck try holds a contract's place at a hub against its next one. | By reading |
 | On eight cores `month-end-in-pots.toml` paid its pots in 36 blocks, against 23 in 0.9.0, on a machine that was mostly idle then. | [One run of each](full-size-runs-of-0.10.0.md), not traced |
 | Several tests on networks open contracts for March 2027. No open is compared with today's date, so they should go on passing. The tests of files pass 500 days later. | By reading |

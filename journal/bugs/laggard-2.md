@@ -12,6 +12,7 @@
 
 **Cost.** An extended lease is handed off for nothing if its end wakes in the minute before the old deadline, and its hub is silent then. That costs a fee, and the contract goes on. A missed deadline closes the channel, with all its leases.
 
-**What is left.** An end that is back for under a third of a window, which is 20 s, still misses the deadline. So does one whose hub answers and does not hand off.
+**What is left.** An end that is back for under a third of a window, which is 20 s, still misses the deadline. So does one whose hub answers and does not hand off. The outside check then met another case once. An end came back ten blocks before the deadline that it knew, and its hubs hung just after that deadline, before it had
+learnt of their extension. It took two leases for overdue, and closed their channels. No money was lost.
 
 **Test.** `LateWakingTest`, which expects a quarter of a window to fail. On real processes, with a window of 20 blocks, leases with 8 blocks or more left were handed off in time, and those with 6 or fewer were not. Before the fix, those with 20 were missed.
