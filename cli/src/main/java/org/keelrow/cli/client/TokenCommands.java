@@ -189,6 +189,10 @@ public final class TokenCommands {
         session.change(calls -> calls.revokeToken(TokenId.newBuilder().setId(id).build()), CHECK);
     session.print(
         token,
-        screen -> screen.say("Revoked token " + token.getId() + " of " + token.getParty() + "."));
+        screen -> {
+          screen.say("Revoked token " + token.getId() + " of " + token.getParty() + ".");
+          screen.note(
+              "Any blotter rows and asks that it entered still stand. If it leaked, see 'keelrow token audit'.");
+        });
   }
 }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -86,6 +87,10 @@ public final class ScriptedHost implements Host {
 
   /** Records that are found by key, with their values. */
   public final Map<Blob, byte[]> values = new ConcurrentHashMap<>();
+
+  /** Alice's notes, as a scan finds them. */
+  public final SortedMap<byte[], byte[]> notes =
+      new ConcurrentSkipListMap<>(Arrays::compareUnsigned);
 
   /** Returns null to leave a command unanswered. */
   public volatile Function<Command, @Nullable Reply> script = this::agree;
@@ -286,6 +291,10 @@ public final class ScriptedHost implements Host {
           var _ =
               ownRecords.entrySet().stream()
                   .filter(one -> Arrays.mismatch(one.getKey(), prefix) == prefix.length)
+                  .allMatch(one -> visitor.test(one.getKey(), one.getValue()));
+        } else if (Arrays.equals(prefix, Records.prefix(ALICE, Records.Kind.NOTE))) {
+          var _ =
+              notes.tailMap(from).entrySet().stream()
                   .allMatch(one -> visitor.test(one.getKey(), one.getValue()));
         } else if (prefix.length == 0) {
           var _ =

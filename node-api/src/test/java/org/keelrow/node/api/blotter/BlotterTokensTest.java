@@ -5,10 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.api.v1.AccessToken;
 import org.keelrow.api.v1.AuditQuery;
 import org.keelrow.api.v1.BlotterRowId;
@@ -17,9 +22,13 @@ import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.api.v1.Result.Outcome;
 import org.keelrow.api.v1.TokenId;
 import org.keelrow.node.api.ScriptedApiTestBase;
+import org.keelrow.node.api.ScriptedHost;
+import org.keelrow.protocol.codec.Blob;
 import org.keelrow.protocol.command.Command;
 import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.rules.Refusal;
+import org.keelrow.protocol.store.Records;
+import org.opentest4j.AssertionFailedError;
 
 /** What a trading token may do to a blotter, and what that counts. */
 @Timeout(120)
@@ -55,6 +64,48 @@ class BlotterTokensTest extends ScriptedApiTestBase {
         .filteredOn(entry -> entry.getAction().equals("import_blotter"))
         .map(entry -> entry.getOutcomeValue() + " " + entry.getDetail().replaceAll(":.*", ""))
         .containsExactly("0 2500 rows to change", Outcome.DONE_VALUE + " 2000 rows changed");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "teller-23: a row does not know its token, and outlasts it",
+      withExceptions = AssertionFailedError.class)
+  void aRowIsNotOfferedOnceItsTokenIsRevoked() throws InterruptedException {
+    Map<Blob, Blob> rows = new ConcurrentHashMap<>();
+    BlockingQueue<String> offered = new LinkedBlockingQueue<>();
+    var usual = host.script;
+    host.script =
+        command -> {
+          switch (command) {
+            case Command.CountOpens count -> rows.putAll(count.notes());
+            case Command.Open open -> offered.add(open.reference());
+            case Command.PutNotes put when !put.notes().isEmpty() -> {
+              // No pass sees the first row until the second is saved.
+              rows.putAll(put.notes());
+              rows.forEach(
+                  (id, row) ->
+                      host.notes.put(
+                          Records.key(ScriptedHost.ALICE, Records.Kind.NOTE, id.bytes()),
+                          Records.begin(null).put(row).toBytes()));
+            }
+            default -> {}
+          }
+          return usual.apply(command);
+        };
+    AccessToken leaked = token("alice", AccessToken.Role.TRADING);
+    var _ = client(leaked.getSecret()).calls().importBlotter(purchase("T1"));
+    var _ = operator.calls().revokeToken(TokenId.newBuilder().setId(leaked.getId()).build());
+    var _ = operator.calls().importBlotter(purchase("T2"));
+    assertThat(offered.take()).isEqualTo("T2");
+  }
+
+  private static BlotterUpload purchase(String id) {
+    return BlotterUpload.newBuilder()
+        .setParty("alice")
+        .setPublisher("carol")
+        .setAcceptRatePpm(70_000)
+        .setCsv(ByteString.copyFromUtf8(HEADER + id + ",bob,buy,C5,2099-03,5,tonne,24.55,10,10"))
+        .build();
   }
 
   @Test
