@@ -91,6 +91,7 @@
 | A second margin step out of an unjudged pot waits for the pot's verdict, which is most of a drill's call (pots-1). With 51 pots it took 7 blocks. The 70 s of one drill did not repeat. | Seen |
 | A refusal that a party saves for a request's bad `wait_ms` does not look for a mark under that id, so a good twin that leaves at the same moment might happen and be told `FAILED`. | By reading. It did not show in 8,219 pairs. |
 | A hub that answers asks and withholds closes on many paths may still keep most of an end's places. | [By reading](bugs/notary-2.md) |
+| Netty logged a leaked read buffer in two runs of the API's tests. | Seen, and not traced |
 | A hub that is only paused counts as dead after eight blocks, so a burst of closes may reach it unpaced. A stuck try holds a contract's place at a hub against its next one. | By reading |
 | On eight cores `month-end-in-pots.toml` paid its pots in 36 blocks, against 23 in 0.9.0, on a machine that was mostly idle then. | [One run of each](full-size-runs-of-0.10.0.md), not traced |
 | Several tests on networks open contracts for March 2027. No open is compared with today's date, so they should go on passing. The tests of files pass 500 days later. | By reading |

@@ -51,6 +51,8 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [doubter-1](doubter-1.md): A yes to recover undid a later recovery that it had not shown.
 - [doubter-2](doubter-2.md): A hung copy that a restore replaced refills blank keepers.
 - [fitter-1](fitter-1.md): In the middle of an upgrade, a hung copy of 0.9.0 can pay again after a restore.
+- [fitter-2](fitter-2.md): A restore into a volume that was killed could be neither repeated nor started.
+- [fitter-3](fitter-3.md): Giving a keeper another address, as the guide said, took it out of service.
 - [flake-2](flake-2.md): A test expected a proposal to be saved within two seconds.
 - [flake-3](flake-3.md): A test listed a file that RocksDB was deleting.
 - [flake-4](flake-4.md): A test read a keeper's address while it had none.
@@ -135,6 +137,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [screen-11](screen-11.md): A portfolio's first open was refused with no time given.
 - [screen-12](screen-12.md): Outcomes that came together could not be read.
 - [seeds-3](seeds-3.md): Two ends dated an open differently if it was signed in block 0.
+- [seeds-4](seeds-4.md): A move that was withdrawn came back under the same id.
 - [sly-1](sly-1.md): One claim blinded all of a sleeper's keepers.
 - [sly-2](sly-2.md): One lying keeper crashed a node that had lost its disk.
 - [sly-3](sly-3.md): A hub that kept a trader's mail old could withhold its payout.
@@ -151,6 +154,8 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [steward-7](steward-7.md): After a restore and a `recover`, the replaced copy came back with its old keepers, and both copies paid.
 - [teller-21](teller-21.md): An older file brought back a trade that was amended and then cancelled.
 - [teller-22](teller-22.md): A hub that answered but could not save held up settlements on other paths.
+- [teller-23](teller-23.md): A revoked token's blotter rows are still signed.
+- [teller-24](teller-24.md): A treasury paid a reference again when its `ø` was typed as `o`.
 - [upgrade-3](upgrade-3.md): An open failed if its second end restarted for 10 to 12 s.
 - [warden-1](warden-1.md): 0.8.0 served on a folder of 0.9.0, and the node's contracts were then destroyed.
 - [warden-2](warden-2.md): A node that was restored beside another kept its old API port, and one of the two stayed down.
