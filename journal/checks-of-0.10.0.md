@@ -22,6 +22,7 @@ Models did all of this. Each reader had not written what it read.
 | The fixes of those finds | closer-1. Through healthy hubs, 300 settlements took 4 to 5 s. |
 | The fix of closer-1, and then clients, files and reports | teller-21 to 24. Settlements went through paused, slow, restarted and replaced hubs, and beside 0.9.0. Under a flood of marks, 1,200 calls were paid. Over 57 days, 980 reads of reports matched its own model. It only read the console and the clients' libraries. |
 | The core, against every promise | notary-2 |
+| The fixes of laggard-2, teller-21, auditor-1, notary-2 and the search for a dear renewal | prover-1 and 2. Through a starved hub 800 settlements were done, and 100 on a healthy path within 82 s. |
 | The roll from 0.9.0, and operators' commands that are killed | fitter-1 to 3. A standby's full copy over an old disk held in four cases. |
 
 The fixes of margin steps, readiness, prober-1 to 3, retrier-1 to 4 and doubter-1 were only read, and most of the console's not at all. The fixes of caller-21 to 24, squeezer-1 and 3, sleuth-1 and laggard-1 hold under their finders' scripts, and another tester read most of them. That of square-1 ran only in the simulator.
@@ -76,6 +77,10 @@ stop, and an absent member against whom ten stale claims were made.
 
 All nine parties' money was right to the cent, with interest taken from their events. Of 9,017 requests, 27 trades failed with `STALE`, and the slowest took 22 s. The examples, the Python client and the command line of 0.9.0
 worked under edition 6. Twelve stops were timed for margin steps, but nothing shows that one was half signed.
+
+## The smaller scenarios
+
+Each ran once at 8dcfe514, on five cores of a busy machine, and held every line: `life`, `storm`, `naps`, `weekend`, `swamped-exit`, `swamped-renewals`, `thin-lines` and `age`. [The large ones](full-size-runs-of-0.10.0.md) had machines of their own.
 
 ## Changed tests
 

@@ -92,6 +92,8 @@
 | A refusal that a party saves for a request's bad `wait_ms` does not look for a mark under that id, so a good twin that leaves at the same moment might happen and be told `FAILED`. | By reading. It did not show in 8,219 pairs. |
 | A hub that answers asks and withholds closes on many paths may still keep most of an end's places. | [By reading](bugs/notary-2.md) |
 | Netty logged a leaked read buffer in two runs of the API's tests. | Seen, and not traced |
+| Once a close has left its end's line, an end that then dies may keep an overloaded hub's places for four minutes. | By reading |
+| The console shows a repeated approval as done even if its payment has failed, since only the first result says so. | By reading |
 | A hub that is only paused counts as dead after eight blocks, so a burst of closes may reach it unpaced. A stuck try holds a contract's place at a hub against its next one. | By reading |
 | On eight cores `month-end-in-pots.toml` paid its pots in 36 blocks, against 23 in 0.9.0, on a machine that was mostly idle then. | [One run of each](full-size-runs-of-0.10.0.md), not traced |
 | Several tests on networks open contracts for March 2027. No open is compared with today's date, so they should go on passing. The tests of files pass 500 days later. | By reading |

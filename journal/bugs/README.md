@@ -111,6 +111,8 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [prober-1](prober-1.md): A standby that waited for its operator's token stopped the command line.
 - [prober-2](prober-2.md): A treasury forgot a payment that it had reported as paid.
 - [prober-3](prober-3.md): A treasury paid twice for references that looked the same.
+- [prover-1](prover-1.md): A row that 0.9.0 had amended could not be amended back, and the refusal gave a false reason.
+- [prover-2](prover-2.md): The manual promised too much of an older file.
 - [restorer-1](restorer-1.md): A copy that a recovery had replaced came back, and stopped the recovered one.
 - [restorer-2](restorer-2.md): An old copy stopped the one at work, once that had changed three of its keepers.
 - [restorer-3](restorer-3.md): A portfolio trade for a quarter blanked the console's proposals and margin calls.

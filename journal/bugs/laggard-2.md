@@ -10,7 +10,7 @@
 
 **What lost.** [A plain cap](../alternatives/last-call-for-every-mandate.patch) handed off an extended lease of healthy hubs in all seven cases in which the news of it came late. A hub that answers needs no help, since it hands off by itself.
 
-**Cost.** An extended lease is handed off for nothing if its end wakes in the minute before the old deadline, and its hub is silent then. That costs a fee, and the contract goes on. A missed deadline closes the channel, with all its leases.
+**Cost.** An extended lease is handed off for nothing if its end wakes in the minute before the old deadline, and its hub is silent or very slow then. A tester saw that for none of 35 leases beside healthy hubs, and for 3 beside hubs that ran a fifth of the time. That costs a fee, and the contract goes on. A missed deadline closes the channel, with all its leases.
 
 **What is left.** An end that is back for under a third of a window, which is 20 s, still misses the deadline. So does one whose hub answers and does not hand off. The outside check then met another case once. An end came back ten blocks before the deadline that it knew, and its hubs hung just after that deadline, before it had
 learnt of their extension. It took two leases for overdue, and closed their channels. No money was lost.

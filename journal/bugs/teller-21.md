@@ -11,10 +11,10 @@ The counterparty still had Monday's terms, so the trade was signed. A row that w
 the terms from before it ended is bad. It is not passed over, since the desk might then take a row that is still on offer for a cancelled one.
 
 A row that has not ended can still be amended back, so the two kinds of terms must be told apart in the one list that 0.9.0 reads. The first of those that were only amended is written twice. Release 0.9.0 wrote no
-entry twice, and asks only whether a cancelled row's list has some terms, so each release reads the other's rows rightly.
+entry twice, and asks only whether a cancelled row's list has some terms, so it reads the new rows rightly.
 
 **Other options.** To refuse every return to earlier terms is simpler, but a desk could then not undo a wrong amendment. A new field would have left the bug in until edition 6.
 
 **Test.** `BlotterImportTest.anOlderFileDoesNotBringBackATradeThatWasAmendedAndThenCancelled` and the three tests after it.
 
-**Cost.** A row keeps its last 30 sets of terms, and forgets older ones. Terms that 0.9.0 replaced were never kept, so a file with those still counts as an amendment.
+**Cost.** A row keeps its last 30 sets of terms, and forgets older ones. Release 0.9.0 kept the terms that it replaced [only for rows that had been cancelled](prover-1.md), so a file with others still counts as an amendment.
