@@ -7,7 +7,8 @@
 **Cause.** A proposal names its block, and 0 stands for none. The proposer's record has 1 for 0, but the message did not.
 
 **Fix.** The message names at least block 1, and a party in block 0 takes such a proposal. The first commit lacked that second part, which failed nine of the simulator's tests. An end that is still in block 0 does not wait for that block. It did at first, which failed nine tests whose parties never see one.
+Such an end keeps block 1 as the date too, which seed 810062994 showed to be missing.
 
-**Test.** `StepDatesTest.anOpenThatIsSignedInBlockZeroAndArrivesLate`.
+**Test.** `StepDatesTest.anOpenThatIsSignedInBlockZeroAndArrivesLate`, and that seed in `SchedulesTest`.
 
 **Cost.** None.

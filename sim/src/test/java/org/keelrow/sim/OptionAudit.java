@@ -292,7 +292,9 @@ final class OptionAudit {
             accepted = Math.max(accepted, named);
           }
         }
-        case Command.Open _ when began && request.contract().equals(contract) ->
+        case Command.Open _
+            when (began || (isNew && leavesWithTheOutcome(terms, request)))
+                && request.contract().equals(contract) ->
             chosen.merge(contract, price, Math::max);
         case Command.Open _
             when world.host(account).fencedCopyIsSending()
@@ -315,6 +317,13 @@ final class OptionAudit {
         price,
         terms,
         most);
+  }
+
+  /** A party that wakes lets out all that was saved meanwhile at once, and its replies first. */
+  private boolean leavesWithTheOutcome(LeaseTerms terms, Clients.Request open) {
+    return terms.nonce() == 0
+        && open.endedAt == world.clock.now()
+        && terms.armBy() < world.height();
   }
 
   /** Each hub's highest rate from the held term up to this draft, added up. */

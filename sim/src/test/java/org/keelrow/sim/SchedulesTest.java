@@ -256,6 +256,17 @@ class SchedulesTest {
     assertThatCode(Schedule.of(810038433, null)::run).doesNotThrowAnyException();
   }
 
+  @Test
+  void anOpenThatIsAcceptedInBlockZeroAndToldLateKeepsItsDate() {
+    assertThatCode(Schedule.of(810062994, null)::run).doesNotThrowAnyException();
+  }
+
+  /** Its saves stall until the open has expired, and arrive while it is paused. */
+  @Test
+  void anOpensFirstOfferMayLeaveWithItsFailure() {
+    assertThatCode(Schedule.of(810071353, null)::run).doesNotThrowAnyException();
+  }
+
   /** A seed takes another course under each edition. */
   private static void passes(long seed) {
     assertThatCode(Schedule.of(seed, null).withoutPortfolios()::run).doesNotThrowAnyException();

@@ -48,7 +48,7 @@ final class StepDates {
     if (!StepEvents.followsPrices(c, contract)) {
       return 0;
     } else if (c.directory.edition().datesSteps()) {
-      return signedAt;
+      return Math.max(1, signedAt);
     } else if (c.height() > signedAt + c.margins.window()) {
       contract.inFlight.undatedVersion = version;
     }
