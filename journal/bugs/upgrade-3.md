@@ -12,8 +12,8 @@ The pings of [upgrade-1](upgrade-1.md) had begun too late to miss it, so the pat
 
 | option | verdict |
 |---|---|
-| Count an answered ping only in the block of an ask | The 3 failures stayed. |
-| Begin to ping at the first repeat | None failed, and the opens were faster. But `SlowHubTest`'s hub got up to 3,118 signatures for 2,000 opens, against at most 2,647 over eight seeds. |
+| [Count an answered ping only in the block of an ask](../alternatives/ping-with-its-ask.patch) | The 3 failures stayed. |
+| [Begin to ping at the first repeat](../alternatives/early-pings.patch) | None failed, and the opens were faster. But `SlowHubTest`'s hub got up to 3,118 signatures for 2,000 opens, against at most 2,647 over eight seeds. |
 | **Try again** | None failed, and the slow hub got the same mail as before. |
 
 **Test.** `AcrossUpgradesTest.anOpenOutlastsARestartThatBeginsAtAnyMoment`.
