@@ -1,6 +1,6 @@
 # Full-size runs of 0.10.0
 
-**Questions,** written before any machine was borrowed. Each gets one set of machines and one run, on 8dcfe514.
+**Questions,** written before any machine was borrowed. Each gets one set of machines, and each figure is from one run on 8dcfe514.
 
 1. **How long does the full market's exit take on 115 machines?** It [took 30.4 s](exit-on-small-machines.md) on 58931a2d. Since then a pot's wait has gone back from five blocks to two, and the search for paths and the
    credit for closes have changed. Only the same machines, scenario and power cuts give a figure that compares.
@@ -10,7 +10,7 @@
 **Added before the third set.** `peak` needs 44 GB of disk, and a borrowed machine has 32. So `short-exit` and `overload` run in its place, since the manual still has 0.9.0's figures from them. And `month-end-in-pots` paid more
 slowly on eight cores than in 0.9.0's run. Is that the code or the machine? Both releases will run it side by side.
 
-Every build had its trained cache. Fixes that came after 8dcfe514 were in none of these runs.
+Every build had its trained cache. The fixes that came after 8dcfe514 were in none of these runs.
 
 ## On 115 machines
 
@@ -83,3 +83,31 @@ the scenarios' lines assume. The hosts took 23% of the cores in `margin-day`, 11
 
 In `margin-day` the host took a third of the cores from the time that the first jump's steps were under way, and the machine had 2% left idle. Marks gave way as they should: all 275,163 of the next 55 s were refused.
 [Eight cores were known to have little to spare](steps-before-marks.md), and a slower machine to miss the calls. This is such a machine. The ten were held for 16 core-hours.
+
+## On 32 cores
+
+**`peak` was not run,** so the manual keeps 0.9.0's figures for it. The machine had 32 AMD EPYC vCPUs, 64 GiB and 24 GB of free disk, and its host took 5 to 8% of the cores. The first three runs had it to themselves, one after
+the other. Every audit was clean, and no portfolio was closed out.
+
+| scenario | lines that hold | seen |
+|---|---|---|
+| `margin-day` | 14 of 16 | All 30,000 margin steps of the first jump were done in 54 s, and all 26,696 of the second in 52. The exit of 34,026 leases took 4.5 s. **Of 89,782 trades, 43,741 were refused,** and so were a quarter of the first jump's updates. |
+| `mass-exit` | 12 of 13 | 12,000 leases were repaid in 85 s, against a floor of 80. All 456 stale claims were answered within a block. No update failed, but their p99 was 105 ms, against 50. |
+| `short-exit` | 10 of 10, all of safety | 390,000 leases were funded in 10.0 s and repaid in 12.6, with 0.40 ms of extra CPU each. Other updates' p99 was 367 ms meanwhile. Even updates took 11.0 cores, with a p50 of 15 ms and a p99 of 48. The book took 123 s. |
+| `overload`, on four cores while 0.9.0 trained on others | 11 of 12 | The slow node did 763 marks a second at five times its load, which was its best. One update was still refused more than 5 s after the load fell, against none. |
+
+**Why trades are refused on a machine that is half idle.** We ran the first two phases of `margin-day` again on each release, and looked at the threads. The drill gives this market four processes of traders, with one thread
+for parties each. All four threads were 91 to 94% busy, and the processes used under 10 cores in all. So more cores do not help this scenario until they are given to those threads. We did not try that, or profile them.
+
+| of 3,000 trades and 5,000 updates offered a second | trades done a second | their p99, s | updates done a second | trades with no outcome in 30 s |
+|---|---|---|---|---|
+| 8dcfe514, the whole scenario | 1,535 | 7.3 | 2,570 | 0 |
+| 8dcfe514, two phases | 1,703 | 9.2 | 2,789 | 0 |
+| 0.9.0, two phases | 1,939 | 21.2 | 3,131 | 218 |
+
+0.9.0 did an eighth more, and answered later. That is about as much as this release's two runs differ, so these runs cannot say whether a trade has become dearer.
+
+**The slow month's end did not repeat.** Side by side, on eight cores each, this release paid its 14,405 pots in 18 blocks and 0.9.0 in 17. Both held all 11 lines. So the 36 blocks were probably that machine's, whose host took
+a tenth of its cores.
+
+This machine was held for 22 core-hours.
