@@ -90,7 +90,7 @@ Three readers went through the tests that the fixes changed. They found all as s
 |---|---|
 | `LeaseWorkTest.aClose` | Its budget rose from 24,500 bytes to 24,520 after it failed by 4. A request's record has nine bytes more and is written twice, as the reader measured. |
 | `FirstStartTest` | It lacks its predecessor's case of a node that has joined, and must wait for the word. |
-| `RecoverTest.keepersThatWereDeclaredLostComeBackEmpty` | Weaker. It required a refusal, and now nothing asserts that the yes has ended. |
+| `RecoverTest.keepersThatWereDeclaredLostComeBackEmpty` | It was weaker, since nothing asserted that the yes had ended. [It does again](checks-made-strict.md). |
 | `ResultsTest`, `CurveFileTest` | Narrower. Large errors of the clock are tested on the calendar alone, and a refusal need no longer suggest `2030-Q2`. |
 | `TinyPiecesTest` | As strict, but its helper now has the size of a share written in. |
 | The port of chaser-6's script | As strict only with `LATE=1`, and it does not check that its pause won the race. |

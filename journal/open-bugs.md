@@ -35,7 +35,6 @@
 | Swamped keepers were back in 5 s after a flood of opens. The run with marks alone, which took 10 to 20 s, was not repeated. A bystander on a flooded node has four or five times its usual p99. | [Seen](overload.md) |
 | The worst `CollectPot` of a portfolio reads about 250 curves of 340 months, and is free when it is refused. | By reading |
 | A renewal that a party which is behind has not yet signed still fails at the usual height. | By reading |
-| A value that is posted within a block of the upgrade from edition 1 can lose its unit, as an earlier one does. | Seen |
 | In `margin-day.toml` on eight cores, calls of two minutes are met with little to spare, or [not all](bugs/gauger-1.md). No curve follows its second jump, so it does not test whether those calls are met in time. | [Measured](steps-before-marks.md) |
 | In `torn-exit.toml` a few armed leases took a whole window. | Seen once |
 | On starved cores `weekend.toml` closes no channel, but still hands off its leases. It and `naps.toml` refuse updates after their faults. | [Seen](bounded-patience.md) |
@@ -45,7 +44,7 @@
 | A hub's list lacked one of its channels, under heavy load and on a short clock. | Seen once |
 | A typed operation on added rules can be done and never answered, if the state does not parse as that type. | Seen for a mark before [roller-2](bugs/roller-2.md), and by reading for others |
 | A proposal whose ask was granted another way stays listed until it expires. | By reading |
-| An open that a restart interrupts can take twice as long as the restart, and a re-route or a change of collateral can still time out on one. | Seen, and by reading |
+| A re-route or a change of collateral can still time out on a restart. | Seen |
 | The first `GetBook` after a start takes up to 2 s for 100,000 trades. | Seen |
 | `contract updated` does not say what changed, rows that match by themselves say `approval needed`, and an open's `NO_PATH` names no channel. | Seen |
 | Release 0.8.0 still opens a folder of this release until edition 6 is in force, though without harm. A folder that went from 0.9.0 to 0.8.0 with a delta pending can still be spoilt. | [By reading](bugs/warden-1.md) |
@@ -74,7 +73,7 @@
 | A price that the node adds for a running month passes no check for jumps, and `post-curve` does not print it. | By reading |
 | A slip that is dated yesterday, and corrected under today's date within four hours, escapes the check of [margin-3](bugs/margin-3.md). A refusal shows three doubts, so `--confirm` can accept a fourth unseen. | By reading |
 | A restored copy that lacks a key replaces the old one if it boots while that one is down. After a recovery by 0.9.0, [restorer-1](bugs/restorer-1.md) can still happen. | [By reading](who-may-sign.md) |
-| After a power cut, one-core nodes of the full market served again after 21 to 53 s, against 20 to 31 s in 0.9.0's run on other machines. | [Seen in two runs](exit-on-small-machines.md#where-the-time-goes). [On one machine](node-restarts.md) the releases took as long. |
+| After a power cut, one-core nodes of the full market served again after 21 to 53 s, or 27 to 44 s in a later run, against 20 to 31 s in 0.9.0's run on other machines. | [Seen in two runs](exit-on-small-machines.md#where-the-time-goes). [On one machine](node-restarts.md) the releases took as long. |
 | A node that needs over a window for an exit still makes itself more work. Closes and renewals through a slow hub need two or three times their mail, and margin steps probably do too. | [In the simulator](no-wait-makes-work.md) |
 | After a verdict that is six hours late, a removal that is lost twice at a neighbour that stays late gets no third try before their channel is claimed. | By reading |
 | The console's check for a twin skips contracts' payments and portfolio trades. | By reading |
@@ -95,20 +94,19 @@
 | Once a close has left its end's line, an end that then dies may keep an overloaded hub's places for four minutes. | By reading |
 | The console shows a repeated approval as done even if its payment has failed, since only the first result says so. | By reading |
 | A hub that is only paused counts as dead after eight blocks, so a burst of closes may reach it unpaced. A stuck try holds a contract's place at a hub against its next one. | By reading |
-| On eight cores `month-end-in-pots.toml` paid its pots in 36 blocks, against 23 in 0.9.0, on a machine that was mostly idle then. | [One run of each](full-size-runs-of-0.10.0.md), not traced |
+| On 32 cores `margin-day.toml` refuses half of its 3,000 trades a second, since the traders' four party threads are full while half the machine idles. Shorter runs failed 43%, against 35% in 0.9.0. | [One run of each](full-size-runs-of-0.10.0.md) |
 | Several tests on networks open contracts for March 2027. No open is compared with today's date, so they should go on passing. The tests of files pass 500 days later. | By reading |
 
 ## Checks that are not built or run
 
 - The full form of `RollingUpgradeTest` fails its limit of 10 s, on ends that restart with no standby. No command fails, and its audit is clean.
-- Of the scripts of earlier releases' bugs, [83 gave no verdict or were not run](closing-checks-of-0.9.0.md) on 0.9.0. `storm.toml` and `age.toml` were not judged.
+- `peak.toml` was not run on 0.10.0, though its market was, on 115 machines.
 - Five replicas have not been tried with 30,000 clients.
-- The simulator's random schedules have no proposals, and its `FundsAudit` excuses any partial put-back by a party that sweeps.
+- The simulator's random schedules have no proposals. Its `FundsAudit` lets a hub put back nothing, or a cent, and then sweep the rest.
 - The drill's portfolios never mature, reach a limit or cheat, and a portfolio's thaw has no test through the API.
 - Nothing tests trading on a folder of 0.7.0 under its own edition, or a real hub that starts minutes behind with its mail.
 - Outside `unaided.toml`, a drill's count of answered stale claims includes the cheats' own answers.
 - [The simulator of real processes](simulated-processes.md) takes about a minute a seed. It has no model of CPU cost or full disks, and its workloads have no tokens or notices.
-- The simulator's `ReplyAudit` excuses any signature that gets `TOO_OLD`, and `payout_in_doubt` is tested only where it is true.
 - The container's image has not been built, and its example has not run on Kubernetes.
 - The dashboard's queries were run in Prometheus, but it has not been loaded into Grafana.
 - Random faults for changes of replicas, relays, restores and upgrades in the promise check.
@@ -118,4 +116,4 @@
 - `PromisesOnNetworkTest` is not deterministic. Seventeen runs on a busy machine showed three false alarms of its judge, so more may be left.
 - The promise check's `CostRises` excuses `STALE` after any larger request, even the asker's own.
 - A second reader for the tests that the fixes of porter-1 and of outcomes changed.
-- A tester for `replica admit` and `remove` behind routers, for a keeper's move to another address, and for a `restore` or `recover` that is killed.
+- A tester for `replica admit` and `remove` behind routers.

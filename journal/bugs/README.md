@@ -4,6 +4,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 
 ## Bugs of 0.9.0, and of the fixes to it
 
+- [a-lost-unit](a-lost-unit.md): A value that is posted just after the upgrade from edition 1 loses its unit.
 - [appraiser-1](appraiser-1.md): A slip that had been corrected was sealed into the next curve.
 - [appraiser-2](appraiser-2.md): One lot of a month that had ended held up a close-out.
 - [appraiser-3](appraiser-3.md): A row for a month's last days was taken for the whole month.
@@ -159,6 +160,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [teller-23](teller-23.md): A revoked token's blotter rows are still signed.
 - [teller-24](teller-24.md): A treasury paid a reference again when its `ø` was typed as `o`.
 - [upgrade-3](upgrade-3.md): An open failed if its second end restarted for 10 to 12 s.
+- [upgrade-pause](upgrade-pause.md): A node with no standby pauses while it restarts.
 - [warden-1](warden-1.md): 0.8.0 served on a folder of 0.9.0, and the node's contracts were then destroyed.
 - [warden-2](warden-2.md): A node that was restored beside another kept its old API port, and one of the two stayed down.
 - [warden-3](warden-3.md): `replan` took a standby with a full disk for the serving copy.
