@@ -1,12 +1,12 @@
 # The checks that were made strict again for 0.10.0
 
-A model did this. Nobody else had read it when this was written.
+A model did this. Another model read the audits, and found that a rich hub could put back a cent and then sweep the rest. That now fails too, but came after the 100,000 seeds.
 
 ## What each now requires
 
 | check | it requires | what shows that it can fail |
 |---|---|---|
-| `FundsAudit` | A hub that puts back part of a lone withdrawal was down to its reserve, and not by a sweep of that money. A poor hub has no excuse of its own. | Two planted errors in `FundsAuditTest`. The mutation `sweep-advances-unscripted`, which is [finds-1](bugs/finds-1.md), fails seed 14, and passes it under the old audit. |
+| `FundsAudit` | A hub that puts back part of a lone withdrawal was down to its reserve, and not by a sweep of that money. A poor hub has no excuse of its own. | Three planted errors in `FundsAuditTest`. The mutation `sweep-advances-unscripted`, which is [finds-1](bugs/finds-1.md), fails seed 14, and passes it under the old audit. |
 | `ReplyAudit` | A signature is `TOO_OLD` only if its party was since told of a gap in its postings. | One planted error in `IssuersTest`. The mutation `signature-too-old` fails seed 110, and passes it under the old audit. |
 | `SlowHubTest` | Under 1.5 offers and signatures an open, with the first wave. Eight seeds gave 1.04 to 1.32. | Its two mutations. It also refused a first fix of [upgrade-3](bugs/upgrade-3.md), at 1.56. |
 | `CreditsTest` | 90% of capacity over the whole flood. It does 9,970 of 10,000. | Nothing was planted. |
@@ -48,5 +48,5 @@ It has [an expected failure in the simulator](bugs/upgrade-pause.md), whose page
 
 ## Mutations
 
-Five of 330 no longer fitted their sources, and `naive` fitted but did not compile. All were mended, and all 332 compile. Twelve were run, of which eleven were caught.
-`naive` survived 2,000 seeds, and had needed 8,000 and 13,000 before. The mended `delta-skipped-at-start` was not run.
+Five of 330 no longer fitted their sources, and `naive` fitted but did not compile. All were mended, and all 332 compile. Twelve were run, and all were caught.
+`naive` needed 12,660 seeds. The mended `delta-skipped-at-start` was not run.

@@ -106,8 +106,8 @@ final class FundsAudit {
         }
       }
       if (toPutBack > 0 && posting.balance() instanceof Status.Balance balance) {
-        wasShort |= isShort(balance);
         isSwept |= sweeps.contains(posting.height()) && balance.free() < toPutBack;
+        wasShort |= isShort(balance) && !isSwept;
       }
     }
   }

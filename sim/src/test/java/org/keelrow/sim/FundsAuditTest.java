@@ -79,6 +79,18 @@ class FundsAuditTest {
   }
 
   @Test
+  void aPartThatIsPutBackByAHubThatThenSweepsTheRest() {
+    sweepDownTo(world.chain.balance(HUB).free());
+    putBackACent();
+    long cents = world.chain.balance(HUB).free() - LEFT;
+    world.chain.submitNow(HUB, new Item.Transfer(0, world.plan.accomplice(), cents, "sweep"));
+    world.run(1);
+
+    assertThatThrownBy(() -> new ReplyAudit(world, scene.clients, HUB).run(List.of(world.height())))
+        .hasMessageContaining("deposited 1 unasked");
+  }
+
+  @Test
   void aPartIsEnoughFromAHubWhoseOwnerHasSpentTheRest() {
     long cents = world.chain.balance(HUB).free() - LEFT;
     scene.done(scene.clients.ask(HUB, new Command.Transfer(ALICE, cents, "")));
