@@ -192,7 +192,7 @@ public final class TokenCommands {
         screen -> {
           screen.say("Revoked token " + token.getId() + " of " + token.getParty() + ".");
           screen.note(
-              "Any blotter rows and asks that it entered still stand. If it leaked, see 'keelrow token audit'.");
+              "Blotter rows that it entered from edition 6 on expire with it. Its earlier rows and its asks still stand. If it leaked, see 'keelrow token audit'.");
         });
   }
 }

@@ -99,8 +99,8 @@ public final class ApiServer implements AutoCloseable {
     Access access = new Access(host, new Names(host.directory()));
     Audit audit = new Audit(access, tokens);
     Commands commands = new Commands(host, access, audit, tokens);
-    Blotters blotters = new Blotters(host, access.names(), audit);
     TokenRecords tokenRecords = new TokenRecords(host, tokens);
+    Blotters blotters = new Blotters(host, access.names(), audit, tokenRecords::isRevoked);
     tokens.beforeEachCheck(tokenRecords::catchUp);
     tokens.beforeRefusing(tokenRecords::requireAllKnown);
     ConsoleOrigins origins = new ConsoleOrigins(host);

@@ -487,7 +487,7 @@ final class KeelrowService extends KeelrowGrpc.KeelrowImplBase {
 
   @Override
   public void revokeToken(TokenId token, StreamObserver<AccessToken> out) {
-    change(out, caller -> tokens.revoke(caller, token.getId()));
+    change(out, caller -> blotters.afterRevocation(tokens.revoke(caller, token.getId())));
   }
 
   @Override

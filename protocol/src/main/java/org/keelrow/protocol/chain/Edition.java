@@ -181,6 +181,11 @@ public record Edition(int number, List<String> contracts, List<Issuer> issuers)
     return number >= 6;
   }
 
+  /** Whether a blotter's row keeps the token that entered it. */
+  public boolean tiesRowsToTokens() {
+    return number >= 6;
+  }
+
   /** An upgrade takes nothing away, since a pot may wait for any kind of contract. */
   public boolean includes(Edition other) {
     return number >= other.number && contracts.containsAll(other.contracts);

@@ -9,6 +9,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.keelrow.api.KeelrowClient;
+import org.keelrow.api.v1.AccessToken;
 import org.keelrow.api.v1.BlotterQuery;
 import org.keelrow.api.v1.BlotterReceipt;
 import org.keelrow.api.v1.BlotterRow;
@@ -21,6 +23,7 @@ import org.keelrow.api.v1.ContractQuery;
 import org.keelrow.api.v1.Request;
 import org.keelrow.api.v1.Result.Outcome;
 import org.keelrow.api.v1.Terms;
+import org.keelrow.api.v1.TokenId;
 
 /** A row opens only as its owner last left it, whichever node is away. */
 class BlottersOnNetworkTest extends ApiOnNetworkTestBase {
@@ -97,6 +100,44 @@ class BlottersOnNetworkTest extends ApiOnNetworkTestBase {
     await("the next offer", () -> contracts("alice", "BACK", Phase.OPENING).size() == 1);
     cancel("alice", "BACK");
     assertThat(contracts("alice", "BACK", Phase.OPENING)).isEmpty();
+  }
+
+  @Test
+  void aRevocationIsConfirmedOnceItsRowsOffersAndApprovalsAreWithdrawn() throws Exception {
+    enter("bob", "STOLEN-SALE", "buy", 2000, 0);
+    await("the offer", () -> contracts("alice", "STOLEN-SALE", Phase.INVITED).size() == 1);
+    stop("bob");
+    var wanted = AccessToken.newBuilder().setRole(AccessToken.Role.ADMIN).build();
+    AccessToken leaked = calls("alice").createToken(wanted);
+    List<String> ids = List.of("STOLEN-SALE", "STOLEN-BUY");
+    String lines =
+        "STOLEN-SALE,bob,sell,TC,2099-03,1,day,2000,600,600\n"
+            + "STOLEN-BUY,bob,buy,TC,2099-03,1,day,2000,600,600\n";
+    try {
+      new KeelrowClient(address("alice"), leaked.getSecret())
+          .calls()
+          .importBlotter(
+              BlotterUpload.newBuilder()
+                  .setPublisher("far")
+                  .setCsv(ByteString.copyFromUtf8(HEADER + lines))
+                  .build());
+      for (String id : ids) {
+        await("the open of " + id, () -> contracts("alice", id, Phase.OPENING).size() == 1);
+      }
+      calls("alice").revokeToken(TokenId.newBuilder().setId(leaked.getId()).build());
+      assertThat(ids).allMatch(id -> contracts("alice", id, Phase.OPENING).isEmpty());
+      restart("alice", true);
+    } finally {
+      start("bob");
+    }
+    enter("bob", "STOLEN-BUY", "sell", 2000, 0);
+    for (String id : ids) {
+      await("the end of " + id, () -> state("alice", id) == State.EXPIRED);
+      assertThat(row("alice", id).getDetail()).contains(leaked.getId(), "revoked");
+      assertThat(contracts("alice", id, Phase.LIVE)).isEmpty();
+    }
+    enter("alice", "STOLEN-BUY", "buy", 2000, 3_600_000);
+    await("the renewed row", () -> state("alice", "STOLEN-BUY") == State.OPENED);
   }
 
   @Test

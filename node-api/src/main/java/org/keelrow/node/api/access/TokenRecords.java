@@ -138,6 +138,15 @@ public final class TokenRecords implements AutoCloseable {
     }
   }
 
+  /** Whether a token that was once issued is stopped or gone. It throws until the node can tell. */
+  public boolean isRevoked(String id) {
+    catchUp();
+    if (!caughtUp) {
+      throw new ApiError(ErrorCode.NOT_READY, "the node has not read its tokens' records yet");
+    }
+    return !(tokens.withId(id) instanceof Caller caller) || caller.isStopped();
+  }
+
   private void requireNoOtherCopyAhead() {
     Host.Health health = host.health();
     boolean isCurrent =

@@ -18,6 +18,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.v1.BlotterReceipt;
@@ -73,11 +74,15 @@ final class Blotter {
   private final Names names;
   private final int account;
   private final InstantSource wall;
+  private final Predicate<String> isRevoked;
   private final OfferPace pace;
   private final SavedTrades rows;
 
   /** Why each row's last offer failed, until the next pass. The party's thread adds to it. */
   private final Map<String, String> refusals = new ConcurrentHashMap<>();
+
+  /** The tokens of the unfinished rows, less those that the last pass knew to be revoked. */
+  private final Set<String> tokens = new HashSet<>();
 
   /** Of the expired rows, the one with the latest month. */
   private @Nullable Trade lastExpired;
@@ -99,7 +104,11 @@ final class Blotter {
   private long lastEvent;
   private long restUntilNanos = System.nanoTime();
 
-  Blotter(Host host, Names names, int account, InstantSource wall) {
+  /**
+   * @param isRevoked takes a token's id, and throws if the node cannot tell yet
+   */
+  Blotter(Host host, Names names, int account, InstantSource wall, Predicate<String> isRevoked) {
+    this.isRevoked = isRevoked;
     this.wall = wall;
     this.host = host;
     this.names = names;
@@ -109,18 +118,20 @@ final class Blotter {
   }
 
   /**
+   * @param token as {@link RowConsent} keeps it
    * @param check sees the change before it is saved, and may refuse it
    * @param saver saves one part of its rows, given what they could cost
    */
   synchronized BlotterReceipt upload(
       BlotterUpload upload,
+      String token,
       Consumer<TradeImport> check,
       BiConsumer<List<TradeNote>, LongUnaryOperator> saver) {
     if (!upload.getDryRun()) {
       awaitEarlierCommands();
     }
     TradeFile file = new TradeFile(account, names, upload);
-    TradeImport change = read(file);
+    TradeImport change = read(file, token);
     if (change.mayBeSaved()) {
       check.accept(change);
       change.tradeIds().forEach(pace::forget);
@@ -144,10 +155,10 @@ final class Blotter {
   }
 
   /** Reads it again if a person has opened or withdrawn a row's trade since the last pass. */
-  private TradeImport read(TradeFile file) {
+  private TradeImport read(TradeFile file, String token) {
     TradeMatching matching = matching();
     RowQuotes quotes = new RowQuotes(host, names, account);
-    TradeImport change = new TradeImport(file, matching, quotes, this::saved, Set.of());
+    TradeImport change = new TradeImport(file, matching, quotes, this::saved, Set.of(), token);
     if (change.touched().isEmpty()) {
       return change;
     }
@@ -170,7 +181,7 @@ final class Blotter {
         };
     return running.isEmpty() && withdrawn.isEmpty()
         ? change
-        : new TradeImport(file, matching, quotes, current, running);
+        : new TradeImport(file, matching, quotes, current, running, token);
   }
 
   private List<TradeNote> amidOffers(TradeImport change) {
@@ -269,6 +280,24 @@ final class Blotter {
     throw new ApiError(ErrorCode.WRONG_STATE, "it is already agreed, so settle its contract");
   }
 
+  /** Withdraws the offers and approvals of a revoked token's rows, which the next pass ends. */
+  synchronized void takeBackFor(String token) {
+    Map<TradeNote, TradeNote> lapsed = new HashMap<>();
+    TradeNote.visit(
+        new Notes(host, account),
+        "",
+        note -> {
+          if (note.consent().token().equals(token) && !note.isOpened() && !note.isClosed()) {
+            lapsed.put(note, note);
+          }
+          return true;
+        });
+    if (!lapsed.isEmpty()) {
+      awaitEarlierCommands();
+      takeBack(lapsed, noNotices());
+    }
+  }
+
   /**
    * Withdraws what the rows' changes no longer allow. This comes before the changes are saved,
    * since after a crash the party could sign before the next pass.
@@ -301,7 +330,8 @@ final class Blotter {
 
   synchronized void matchIfDue() {
     if ((lastExpired != null && !matching().isOver(lastExpired))
-        || (firstToEnd != null && matching().isOver(firstToEnd))) {
+        || (firstToEnd != null && matching().isOver(firstToEnd))
+        || tokens.stream().anyMatch(isRevoked)) {
       dueAt = 0;
     }
     if ((dueAt == Long.MAX_VALUE && !anyClosed) || System.nanoTime() - restUntilNanos < 0) {
@@ -500,6 +530,10 @@ final class Blotter {
           return true;
         });
     notes.addAll(before);
+    tokens.clear();
+    notes.stream()
+        .filter(note -> note.consent().hasToken() && !matching.hasLostItsToken(note))
+        .forEach(note -> tokens.add(note.consent().token()));
     firstToEnd =
         notes.stream()
             .map(TradeNote::trade)
@@ -561,7 +595,10 @@ final class Blotter {
 
   private TradeMatching matching() {
     return new TradeMatching(
-        BlockClock.of(host, wall.instant()), host.network().params().lease(), names::nameOf);
+        BlockClock.of(host, wall.instant()),
+        host.network().params().lease(),
+        names::nameOf,
+        isRevoked);
   }
 
   /** Its contract may have opened, or been withdrawn by hand, since the last pass. */

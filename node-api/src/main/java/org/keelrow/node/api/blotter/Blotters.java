@@ -13,6 +13,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
+import org.keelrow.api.Errors;
+import org.keelrow.api.v1.AccessToken;
 import org.keelrow.api.v1.AuditEntry;
 import org.keelrow.api.v1.BlotterPage;
 import org.keelrow.api.v1.BlotterQuery;
@@ -21,6 +24,7 @@ import org.keelrow.api.v1.BlotterRow;
 import org.keelrow.api.v1.BlotterRow.State;
 import org.keelrow.api.v1.BlotterTotals;
 import org.keelrow.api.v1.BlotterUpload;
+import org.keelrow.api.v1.ErrorCode;
 import org.keelrow.node.Host;
 import org.keelrow.node.api.access.Askers;
 import org.keelrow.node.api.access.Audit;
@@ -51,13 +55,15 @@ public final class Blotters implements AutoCloseable {
   private final Names names;
   private final Map<Integer, Blotter> blotters = new ConcurrentHashMap<>();
   private final Audit audit;
+  private final Predicate<String> isRevoked;
 
   /** A file takes many times its size while it is read, so the node reads one at a time. */
   private final Semaphore imports = new Semaphore(1, true);
 
   private volatile boolean closed;
 
-  public Blotters(Host host, Names names, Audit audit) {
+  public Blotters(Host host, Names names, Audit audit, Predicate<String> isRevoked) {
+    this.isRevoked = isRevoked;
     this.audit = audit;
     this.host = host;
     this.names = names;
@@ -88,10 +94,42 @@ public final class Blotters implements AutoCloseable {
               of(account)
                   .upload(
                       upload,
+                      tokenOf(caller),
                       change -> admit(caller, account, upload, change),
                       (rows, risk) -> save(caller, account, rows, risk)));
     } finally {
       imports.release();
+    }
+  }
+
+  /** Every operator's token has the same id, and each copy of a node has its own. */
+  private String tokenOf(Caller caller) {
+    AccessToken token = caller.token();
+    return tiesRowsToTokens() && token.getRole() != AccessToken.Role.OPERATOR ? token.getId() : "";
+  }
+
+  private boolean tiesRowsToTokens() {
+    return host.directory().edition().tiesRowsToTokens();
+  }
+
+  /** Blocks until nothing more can be signed for the rows of a token that has been revoked. */
+  public AccessToken afterRevocation(AccessToken token) {
+    try {
+      if (tiesRowsToTokens()
+          && names.optional("party", token.getParty()) instanceof Integer account
+          && host.accounts().contains(account)) {
+        resume(account);
+        if (blotters.get(account) instanceof Blotter blotter) {
+          blotter.takeBackFor(token.getId());
+        }
+      }
+      return token;
+    } catch (RuntimeException failure) {
+      throw new ApiError(
+          ErrorCode.NOT_READY,
+          "the token is revoked, but its blotter rows may have offers out until they have expired: "
+              + ApiError.of(failure).detail()
+              + Errors.UNDECIDED);
     }
   }
 
@@ -187,7 +225,7 @@ public final class Blotters implements AutoCloseable {
     return blotters.computeIfAbsent(
         account,
         _ -> {
-          Blotter blotter = new Blotter(host, names, account, InstantSource.system());
+          Blotter blotter = new Blotter(host, names, account, InstantSource.system(), isRevoked);
           Thread.startVirtualThread(() -> keepMatching(account, blotter));
           return blotter;
         });

@@ -39,6 +39,7 @@ final class TradeImport {
   private final Function<String, @Nullable TradeNote> saved;
   private final Set<String> running;
   private final Set<String> confirmed;
+  private final String token;
   private final long lifetimeMs;
   private final List<TradeNote> touched = new ArrayList<>();
   private final List<String> tradeIds = new ArrayList<>();
@@ -49,14 +50,17 @@ final class TradeImport {
 
   /**
    * @param running the ids of rows whose trades have opened, whatever the saved rows say
+   * @param token as {@link RowConsent} keeps it
    */
   TradeImport(
       TradeFile file,
       TradeMatching matching,
       RowQuotes quotes,
       Function<String, @Nullable TradeNote> saved,
-      Set<String> running) {
+      Set<String> running,
+      String token) {
     this.running = running;
+    this.token = token;
     this.file = file;
     this.matching = matching;
     this.quotes = quotes;
@@ -165,7 +169,8 @@ final class TradeImport {
     TradeNote known = saved.apply(written.id());
     TradeNote entered =
         known == null ? written : TradeFile.keepingLabels(row, written.under(known.id()), known);
-    TradeNote next = withConsent(row, known, merge(row, known, entered));
+    TradeNote agreed = withConsent(row, known, merge(row, known, entered));
+    TradeNote next = commits(known, agreed) ? agreed.by(token) : agreed;
     tradeIds.add(next.id());
     if (entered.state() == State.CANCELLED) {
       touched.add(known == null ? next : known);
@@ -208,7 +213,7 @@ final class TradeImport {
   private TradeNote withConsent(Row row, @Nullable TradeNote known, TradeNote next) {
     boolean named = file.upload().hasAcceptRatePpm() && next.trade().buying();
     if (!commits(known, next)) {
-      return named && !next.isOpened() && !next.isClosed()
+      return named && !next.isOpened() && !hasEnded(next)
           ? next.at(file.upload().getAcceptRatePpm())
           : next;
     }
@@ -224,7 +229,7 @@ final class TradeImport {
           row,
           "%s. If the terms are right, confirm them (--confirm %s)".formatted(doubt, next.id()));
     }
-    TradeNote checked = next.consenting(new RowConsent(null, isConfirmed));
+    TradeNote checked = next.consenting(new RowConsent(null, isConfirmed, token));
     if (named) {
       return checked.at(file.upload().getAcceptRatePpm());
     }

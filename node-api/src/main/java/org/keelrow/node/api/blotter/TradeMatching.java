@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keelrow.api.Maturity;
@@ -30,7 +31,8 @@ import org.keelrow.rules.Waits;
  * equals its own row and rejects any other, saying what differs. A row has at most one contract
  * under way, so it cannot open twice, and an offer must be dead before an amended one follows it.
  */
-record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nameOf) {
+record TradeMatching(
+    BlockClock clock, long leaseBlocks, IntFunction<String> nameOf, Predicate<String> isRevoked) {
   /** Each side works out the cut-off from its own clock, and perhaps a day apart. */
   static final Duration CUT_OFF_TOLERANCE = Duration.ofHours(12);
 
@@ -95,8 +97,11 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
       return Move.to(note.with(State.EXPIRED, Hash.ZERO, "its month ended before it opened"));
     }
     if (hasLapsed(note)) {
-      String detail =
-          "it was not matched in time; to renew it, import it with a lifetime (--expires-in)";
+      String why =
+          hasLostItsToken(note)
+              ? "token %s, which entered it, was revoked".formatted(note.consent().token())
+              : "it was not matched in time";
+      String detail = why + "; to renew it, import it with a lifetime (--expires-in)";
       return Move.to(note.with(State.EXPIRED, Hash.ZERO, detail));
     }
     if (clock.isDisputed()) {
@@ -187,7 +192,11 @@ record TradeMatching(BlockClock clock, long leaseBlocks, IntFunction<String> nam
   }
 
   boolean hasLapsed(TradeNote note) {
-    return note.until() > 0 && clock.height() > note.until();
+    return (note.until() > 0 && clock.height() > note.until()) || hasLostItsToken(note);
+  }
+
+  boolean hasLostItsToken(TradeNote note) {
+    return note.consent().hasToken() && isRevoked.test(note.consent().token());
   }
 
   /**

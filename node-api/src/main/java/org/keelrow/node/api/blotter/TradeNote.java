@@ -48,7 +48,8 @@ record TradeNote(
     implements Writable {
   static final int MAX_LABEL = 64;
 
-  private static final int FORMAT = 5;
+  private static final int FORMAT = 6;
+  private static final int WITHOUT_TOKEN = 5;
   private static final int MOST_FAREWELLS = 8;
   private static final int MOST_STOPPED = 32;
   private static final int MAX_DETAIL = 4096;
@@ -106,7 +107,7 @@ record TradeNote(
         format == 1 ? 0 : in.count(),
         format < 3 ? List.of() : in.list(MOST_STOPPED, Trade::read),
         format < 4 ? List.of() : in.list(MOST_FAREWELLS, Farewell::read),
-        format < 5 ? RowConsent.NONE : RowConsent.read(in));
+        format < 5 ? RowConsent.NONE : RowConsent.read(in, format > WITHOUT_TOKEN));
   }
 
   private static State readState(In in) {
@@ -258,7 +259,11 @@ record TradeNote(
   }
 
   TradeNote at(@Nullable Long ratePpm) {
-    return consenting(new RowConsent(ratePpm, consent.confirmed()));
+    return consenting(new RowConsent(ratePpm, consent.confirmed(), consent.token()));
+  }
+
+  TradeNote by(String token) {
+    return consenting(new RowConsent(consent.ratePpm(), consent.confirmed(), token));
   }
 
   /** Whether its limit is lower than one under which that row may have been offered. */
@@ -332,7 +337,8 @@ record TradeNote(
 
   @Override
   public void write(Out out) {
-    out.u8(FORMAT).text(id).text(date).text(book).put(trade);
+    out.u8(consent.hasToken() ? FORMAT : WITHOUT_TOKEN);
+    out.text(id).text(date).text(book).put(trade);
     out.u8(state.getNumber()).put(contract).text(detail).count(until).count(pricedAt);
     out.list(stopped).list(farewells).put(consent);
   }

@@ -116,6 +116,26 @@ class BlotterImportTest extends ScriptedApiTestBase {
   }
 
   @Test
+  void onlyALifetimeRenewsARevokedTokensRowAndOnlyOnTheFilesTerms() {
+    TradeNote honest = imported(upload(HEADER + GOOD), null, 0);
+    TradeNote forged =
+        imported(upload(HEADER + GOOD.replace("24.55", "26.00")), honest, 1).by("revoked");
+    assertThat(changeBy(upload(HEADER + GOOD).setAcceptRatePpm(80_000), forged, 2).changes())
+        .isEmpty();
+    TradeNote renewed = imported(upload(HEADER + GOOD).setLifetimeMs(3_600_000), forged, 2);
+    assertThat(renewed.trade()).isEqualTo(honest.trade());
+    assertThat(after(2).hasLapsed(renewed)).isFalse();
+  }
+
+  @Test
+  void aRowKeepsItsTokenThroughAnImportThatCommitsNothing() {
+    TradeNote row = imported(upload(HEADER + GOOD), null, 0).by("another");
+    String relabelled = GOOD.replace("2027-01-14", "2027-01-15");
+    assertThat(imported(upload(HEADER + relabelled), row, 1).consent().token())
+        .isEqualTo("another");
+  }
+
+  @Test
   void aRowKeepsItsLimitUntilAnotherIsNamedAndALowerOneTakesBackItsOffer() {
     TradeNote row = imported(upload(HEADER + GOOD).setAcceptRatePpm(80_000), null, 0);
     assertThat(imported(upload(HEADER + GOOD), row, 1).consent().ratePpm()).isEqualTo(80_000);
@@ -697,7 +717,8 @@ class BlotterImportTest extends ScriptedApiTestBase {
         after(hours),
         new RowQuotes(host, file.names(), 0),
         id -> id.equals("T1") ? known : null,
-        Set.of());
+        Set.of(),
+        "");
   }
 
   private TradeNote imported(BlotterUpload.Builder upload, @Nullable TradeNote known, int hours) {
@@ -707,7 +728,8 @@ class BlotterImportTest extends ScriptedApiTestBase {
 
   private static TradeMatching after(int hours) {
     Instant now = Instant.parse("2030-01-01T00:00:00Z").plusSeconds(3600L * hours);
-    return new TradeMatching(new BlockClock(1 + 1800L * hours, now, 2000), 86_400, String::valueOf);
+    return new TradeMatching(
+        new BlockClock(1 + 1800L * hours, now, 2000), 86_400, String::valueOf, "revoked"::equals);
   }
 
   /** Virtual threads take no turns, so a long pass on one would hold up the node's dials. */

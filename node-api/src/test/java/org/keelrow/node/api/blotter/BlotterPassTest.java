@@ -69,7 +69,7 @@ class BlotterPassTest {
                 new Class<?>[] {Host.class},
                 (_, method, args) ->
                     method.getName().equals("views") ? views : method.invoke(scripted, args));
-    blotter = new Blotter(host, new Names(host.directory()), ALICE, () -> now);
+    blotter = new Blotter(host, new Names(host.directory()), ALICE, () -> now, _ -> false);
   }
 
   @Test
@@ -98,7 +98,7 @@ class BlotterPassTest {
             .setPublisher("carol")
             .setCsv(ByteString.copyFromUtf8(csv.toString()));
     List<TradeNote> saved = new ArrayList<>();
-    blotter.upload(upload.build(), _ -> {}, (part, _) -> saved.addAll(part));
+    blotter.upload(upload.build(), "", _ -> {}, (part, _) -> saved.addAll(part));
     assertThat(offers).isZero();
     assertThat(saved).hasSize(4500).allMatch(row -> row.farewells().size() == 1);
   }
@@ -121,7 +121,7 @@ class BlotterPassTest {
     blotter.cancel("T1", () -> {});
     for (long height : List.of(100L, 1_000_000L, 2_000_000L)) {
       scripted.height = height;
-      new Blotter(host, new Names(host.directory()), ALICE, () -> now).matchIfDue();
+      new Blotter(host, new Names(host.directory()), ALICE, () -> now, _ -> false).matchIfDue();
     }
     assertThat(offered).containsExactly("notice at 100 of the ended trade T1");
   }

@@ -312,7 +312,7 @@ class TradeMatchingTest {
 
   private static TradeMatching at(String time) {
     return new TradeMatching(
-        new BlockClock(50, Instant.parse(time), 2000), 86_400, id -> "party-" + id);
+        new BlockClock(50, Instant.parse(time), 2000), 86_400, id -> "party-" + id, _ -> false);
   }
 
   private static TradeNote row(boolean buying, long price) {

@@ -48,7 +48,7 @@ class WrongLedgerClockTest {
     var trade =
         new Trade(1, true, "C5", 2, Period.of(YearMonth.of(2030, 3)), 5, LotUnit.DAY, 100, 30, 40);
     var row = new TradeNote("T1", "", "dry", trade, State.ENTERED, Hash.ZERO, "", 0, 0);
-    var matching = new TradeMatching(clock(), 86_400, String::valueOf);
+    var matching = new TradeMatching(clock(), 86_400, String::valueOf, _ -> false);
 
     for (int days : List.of(40, 400, -365)) {
       note(1, days);
