@@ -261,6 +261,7 @@ is a measurement, investigation or review, which decides no design.
 - [review-of-deals](review-of-deals.md): A model's review of promises 8 to 10. **Record.**
 - [review-of-storage](review-of-storage.md): A model's review of the ledger's log, the keepers and the transport. **Record.**
 - [review-of-tests](review-of-tests.md): A model's review of the tests of 0.6.0's fixes, with each fix undone. **Record.**
+- [closing-scripts-of-0.10.0](closing-scripts-of-0.10.0.md): The known bugs' scripts on the release. **Record.**
 - [checks-made-strict](checks-made-strict.md): The loosened checks that are strict again, and 100,000 new seeds. **Record.**
 - [checks-of-0.10.0](checks-of-0.10.0.md): The testers of 0.10.0's fixes, and second readings of the tests that changed. **Record.**
 - [checks-changed-for-0.9.0](checks-changed-for-0.9.0.md): Models' second reading of the fault tests, audits and judges that 0.9.0 changed. **Record.**

@@ -102,7 +102,7 @@
 - The full form of `RollingUpgradeTest` fails its limit of 10 s, on ends that restart with no standby. No command fails, and its audit is clean.
 - `peak.toml` was not run on 0.10.0, though its market was, on 115 machines.
 - Five replicas have not been tried with 30,000 clients.
-- The simulator's random schedules have no proposals. Its `FundsAudit` lets a hub put back nothing, or a cent, and then sweep the rest.
+- The simulator's random schedules have no proposals. Its `FundsAudit` lets a hub put back nothing, and all its parties list one node.
 - The drill's portfolios never mature, reach a limit or cheat, and a portfolio's thaw has no test through the API.
 - Nothing tests trading on a folder of 0.7.0 under its own edition, or a real hub that starts minutes behind with its mail.
 - Outside `unaided.toml`, a drill's count of answered stale claims includes the cheats' own answers.

@@ -157,7 +157,7 @@ Each page says how a bug showed, its cause, its fix, its test and what that cost
 - [steward-7](steward-7.md): After a restore and a `recover`, the replaced copy came back with its old keepers, and both copies paid.
 - [teller-21](teller-21.md): An older file brought back a trade that was amended and then cancelled.
 - [teller-22](teller-22.md): A hub that answered but could not save held up settlements on other paths.
-- [teller-23](teller-23.md): A revoked token's blotter rows are still signed.
+- [teller-23](teller-23.md): A revoked token's blotter rows were still signed.
 - [teller-24](teller-24.md): A treasury paid a reference again when its `ø` was typed as `o`.
 - [upgrade-3](upgrade-3.md): An open failed if its second end restarted for 10 to 12 s.
 - [upgrade-pause](upgrade-pause.md): A node with no standby pauses while it restarts.

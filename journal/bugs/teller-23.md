@@ -1,4 +1,4 @@
-# teller-23: a revoked token's blotter rows are still signed
+# teller-23: a revoked token's blotter rows were still signed
 
 **Found by** a model that ran a lead on real processes. **It is fixed for rows that are entered from edition 6 on.**
 
@@ -25,5 +25,5 @@ An import that only names a rate no longer reprices a row that has lapsed. It wo
 
 A token's expiry does not end its rows, since a program with short-lived tokens would lose honest ones. An expired token can still be revoked.
 
-**Tests.** `BlotterTokensTest` has the revocation, a restart, the bytes of edition 5 and a node that cannot tell yet. `BlotterImportTest` has the renewal.
+**Tests.** `BlotterTokensTest` has the revocation, a restart, the bytes of edition 5 and a node that cannot tell yet. It expects a row of edition 5 to fail. `BlotterImportTest` has the renewal.
 `BlottersOnNetworkTest.aRevocationIsConfirmedOnceItsRowsOffersAndApprovalsAreWithdrawn` has the withdrawals, a lost disk and the renewal. The finder's script holds, with and without its control. No takeover or recovery was run.

@@ -303,7 +303,7 @@ final class TradeImport {
       throw TradeFile.problem(
           row,
           Inputs.quoted(known.id())
-              + " had these terms before it was cancelled or expired, and has others now;"
+              + " may have had these terms before it was cancelled or expired, and has others now;"
               + " to enter them again, give them a new trade id");
     }
     TradeNote next = entered.with(State.ENTERED, known.contract(), "");

@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.keelrow.api.v1.AccessToken;
 import org.keelrow.api.v1.AuditQuery;
 import org.keelrow.api.v1.BlotterRowId;
@@ -39,6 +40,7 @@ import org.keelrow.protocol.command.Reply;
 import org.keelrow.protocol.crypto.Hash;
 import org.keelrow.protocol.rules.Refusal;
 import org.keelrow.protocol.store.Records;
+import org.opentest4j.AssertionFailedError;
 
 /** What a trading token may do to a blotter, and what that counts. */
 @Timeout(120)
@@ -84,6 +86,17 @@ class BlotterTokensTest extends ScriptedApiTestBase {
     keepRowsUnder(6);
     AccessToken leaked = enterWithNewToken("T1");
     revoke(leaked);
+    var _ = operator.calls().importBlotter(purchase("T2"));
+    assertThat(offered.take()).isEqualTo("T2");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "teller-23: a row from before edition 6 does not know its token",
+      withExceptions = AssertionFailedError.class)
+  void norIsOneFromBeforeEdition6() throws InterruptedException {
+    keepRowsUnder(5);
+    revoke(enterWithNewToken("T1"));
     var _ = operator.calls().importBlotter(purchase("T2"));
     assertThat(offered.take()).isEqualTo("T2");
   }
