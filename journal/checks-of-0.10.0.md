@@ -23,6 +23,7 @@ Models did all of this. Each reader had not written what it read.
 | The fix of closer-1, and then clients, files and reports | teller-21 to 24. Settlements went through paused, slow, restarted and replaced hubs, and beside 0.9.0. Under a flood of marks, 1,200 calls were paid. Over 57 days, 980 reads of reports matched its own model. It only read the console and the clients' libraries. |
 | The core, against every promise | notary-2 |
 | The fixes of laggard-2, teller-21, auditor-1, notary-2 and the search for a dear renewal | prover-1 and 2. Through a starved hub 800 settlements were done, and 100 on a healthy path within 82 s. |
+| The fix of teller-23 | None. Honest rows outlasted restarts, takeovers and a restore, and none of 80 revoked rows was signed. It read the fixes of seeds-3 and 4, upgrade-3, teller-24 and fitter-2 and 3, and ran none of them. |
 | The roll from 0.9.0, and operators' commands that are killed | fitter-1 to 3. A standby's full copy over an old disk held in four cases. |
 
 The fixes of margin steps, readiness, prober-1 to 3, retrier-1 to 4 and doubter-1 were only read, and most of the console's not at all. The fixes of caller-21 to 24, squeezer-1 and 3, sleuth-1 and laggard-1 hold under their finders' scripts, and another tester read most of them. That of square-1 ran only in the simulator.
@@ -62,11 +63,12 @@ Accounts, conservation, principal and interest held to the cent in every run.
 | shape and seed | build | requests, faults | result |
 |---|---|---|---|
 | `thaw` 10500 | 8dcfe514 | 5,539, 34 | It passed. |
-| `sleep-rough` 10501 | 8dcfe514 | 5,754, 38 | It failed the new rule for flawed repeats, which took an update with no contract for a mark's repeat. That rule now skips this case. |
+| `sleep-rough` 10501 | 8dcfe514 | 5,754, 38 | It failed the new rule for flawed repeats, which took an update with no contract for a mark's repeat. That rule now skips this case. A second reader found that looser, since the node says `FAILED` there and the manual had promised `PENDING`. The manual now makes that exception. |
 | `standby-cut` 10502, with floods and the cheat | 295efb28 | 89,951, 18 | It passed, with 26 stale claims answered. |
 | `cut` 10503, with the known bugs' faults | f17d2d9a | 7,294, 11 | It failed only on [limit-8](bugs/limit-8.md) and [read-12](bugs/read-12.md). |
 | `shards` 10504, with operators' procedures | f17d2d9a | 12,970, 14 | **It failed `deadline`** for 2 leases of 395, by [the system's fault](bugs/laggard-2.md). |
 | `flap` 10505 | f17d2d9a | 3,815, 145 | **It failed `fresh-read`** on one contract. A mark was `DONE` once its maker's own freeze had put it on the ledger, and the other end showed the version before it for 2 s after a takeover. The manual of 0.9.0 already says that `DONE` speaks only for one's own party. The rule is unchanged. |
+| `standby-cut` 10601, with floods and the cheat, by a third model | 242f27e1 | 127,816, 18 | It passed. |
 
 No rule checks the fee reserve, lying hubs or keepers, reserved places, the refusal after three minutes, or deals that are weighed at the worse price. No run drew a damaged file.
 
@@ -76,7 +78,7 @@ A model rolled five machines from 4858f354 to 8dcfe514, back, and forward again 
 stop, and an absent member against whom ten stale claims were made.
 
 All nine parties' money was right to the cent, with interest taken from their events. Of 9,017 requests, 27 trades failed with `STALE`, and the slowest took 22 s. The examples, the Python client and the command line of 0.9.0
-worked under edition 6. Twelve stops were timed for margin steps, but nothing shows that one was half signed.
+worked under edition 6. Twelve stops were timed for margin steps, but nothing shows that one was half signed. Another model repeated the roll on 242f27e1, with 7,695 requests and the same result.
 
 ## The smaller scenarios
 

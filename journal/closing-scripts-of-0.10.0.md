@@ -1,7 +1,7 @@
 # The closing checks of 0.10.0: the scripts of known bugs
 
 A model ran these on `8dcfe514`, with the servers' cache on, 6 to 17 at once on 8 to 18 cores of a busy machine. **None showed a regression.** Fifteen commits that change
-the product's sources had landed by the end of the run, up to `185a58cd`, and no script ran on them.
+the product's sources had landed by the end of the run, up to `185a58cd`, and no script ran on them then. The 16 that replace a keeper, change a blotter, pay from a treasury or approve a proposal ran again on `a371ef08`, and hold.
 
 | scripts | all | hold | show | no verdict | not run |
 |---|---|---|---|---|---|
