@@ -25,6 +25,7 @@ is a measurement, investigation or review, which decides no design.
 - [promises-of-0.9.0](promises-of-0.9.0.md): The promises of 0.9.0, checked from outside. **Current.**
 - [a-hundred-machines-for-0.9.0](a-hundred-machines-for-0.9.0.md): The full market on 115 machines, for 0.9.0. **Current.**
 - [where-the-time-goes](where-the-time-goes.md): Each phase of the full market on 115 machines, beside its limit, and why the last machines were last. **Partly replaced** by [exit-on-small-machines](exit-on-small-machines.md).
+- [cost-of-0.10.0](cost-of-0.10.0.md): The short exit timed against 0.9.0. **Record.**
 - [cost-of-0.9.0](cost-of-0.9.0.md): The short exit timed against 0.8.0, and one run of the full market. **Record.**
 - [closing-checks-of-0.9.0](closing-checks-of-0.9.0.md): Known bugs' scripts, 200,000 new seeds and the mutations. **Record.**
 - [late-peers](late-peers.md): Sending less to a peer that is behind with its mail. **Current.**
