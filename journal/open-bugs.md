@@ -93,6 +93,8 @@
 | Netty logged a leaked read buffer in two runs of the API's tests. | Seen, and not traced |
 | Once a close has left its end's line, an end that then dies may keep an overloaded hub's places for four minutes. | By reading |
 | The console shows a repeated approval as done even if its payment has failed, since only the first result says so. | By reading |
+| An update under a mark's id that names no contract is `FAILED` as invalid, though that mark was done. | Seen |
+| While the ledger makes no blocks, `token revoke` exits with 3 and the token's offers are still out. Its repeat says `NOT_FOUND`, and never confirms. | Seen once |
 | A hub that is only paused counts as dead after eight blocks, so a burst of closes may reach it unpaced. A stuck try holds a contract's place at a hub against its next one. | By reading |
 | On 32 cores `margin-day.toml` refuses half of its 3,000 trades a second, since the traders' four party threads are full while half the machine idles. Shorter runs failed 43%, against 35% in 0.9.0. | [One run of each](full-size-runs-of-0.10.0.md) |
 | Several tests on networks open contracts for March 2027. No open is compared with today's date, so they should go on passing. The tests of files pass 500 days later. | By reading |
