@@ -1,6 +1,6 @@
 # The checks that were made strict again for 0.10.0
 
-A model did this, and two others read it. One found a hole in `FundsAudit`, which was mended and not read again. The other found the new excuse in `OptionAudit` sound but slightly loose, since it holds for the contract and not only the lease.
+A model did this, and two others read it. One found that a rich hub could put back a cent and then sweep the rest. `FundsAudit` now fails that too, but the change came after the 100,000 seeds and was not read again. The other found the new excuse in `OptionAudit` sound but slightly loose, since it holds for the contract and not only the lease.
 
 ## What each now requires
 

@@ -26,7 +26,6 @@
 | With far more than 1,024 due notices, one may miss the bound of promise 10. | By reading |
 | After an outage of the ledger every node opens a second stream, which can push keepers out of a replica that is full. | By reading |
 | The other end can put off a sleeper's freeze by about three windows, during which only a spare lease's interest runs on. | By reading |
-| If a frozen contract's settlement expires at the asker, its word of that is lost, and the pot is then collected at the same split, the approver is told `DONE`. The money is the same. | [Seen in the simulator](bugs/known9-16.md), with a test that is expected to fail |
 | The ledger can wait for a dead candidate after a removal that 0.8.0 left unfinished, or if that candidate's settled seats are two changes old. | By reading |
 | Damage that is found in `history/index` while a node runs is mended only at the next start, and raises no problem. | By reading |
 | Two keepers waited for news from the ledger whenever `status` was asked for two minutes, on a short clock and at a load of 400. | Seen once |
